@@ -62,7 +62,11 @@ final class BrokerMembership {
                 brokerId,
                 new BrokerEvidence(
                         new BrokerEvidence.Registration(
-                                identity.incarnation(), message.processId(), message.sequence(), report.directoryId()),
+                                identity.incarnation(),
+                                message.processId(),
+                                message.sequence(),
+                                report.directoryId(),
+                                Credibility.findFirstProvenIncarnation(evidence, identity, report)),
                         losses,
                         false,
                         decommissioning)));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The evidence of R8: which disks still hold everything that they held as ISR members. */
 final class Credibility {
@@ -30,6 +31,19 @@ final class Credibility {
         return member != null
                 && !Generations.isRecoveredIncarnation(member.incarnation())
                 && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
+    }
+
+    /**
+     * R8: a restart is proven only if the proof names the last registered process. A proof that ends before it is from a host
+     * that the disk has left since. A proven restart does not make up for an earlier unproven one.
+     */
+    static long findFirstProvenIncarnation(
+            @Nullable BrokerEvidence evidence, BrokerIncarnation identity, DiskReport report) {
+        return evidence != null
+                        && report.provenProcessIds()
+                                .contains(evidence.registration().processId())
+                ? evidence.registration().firstProvenIncarnation()
+                : identity.incarnation();
     }
 
     /** R8: returns whether the whole disk is empty, replaced, damaged or older than {@code knownPosition}. */

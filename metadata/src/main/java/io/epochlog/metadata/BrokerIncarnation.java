@@ -1,9 +1,25 @@
 package io.epochlog.metadata;
 
-/** One registration of a broker (R2). Incarnation numbers are positive and increase with each registration. */
-public record BrokerIncarnation(int brokerId, long incarnation) {
+import io.epochlog.runtime.codec.Since;
+
+/**
+ * One registration of a broker (R2). Incarnation numbers are positive and increase with each registration.
+ *
+ * @param invalid marks an ISR member that may have left the ISR in metadata that was rolled back (R16). It equals no broker's
+ *     identity, so it is dead, and it is never proven
+ */
+public record BrokerIncarnation(
+        int brokerId, long incarnation, @Since(4) boolean invalid) {
+    public BrokerIncarnation(int brokerId, long incarnation) {
+        this(brokerId, incarnation, false);
+    }
+
+    public BrokerIncarnation markInvalid() {
+        return new BrokerIncarnation(brokerId, incarnation, true);
+    }
+
     @Override
     public String toString() {
-        return brokerId + "#" + incarnation;
+        return brokerId + "#" + incarnation + (invalid ? " (invalid)" : "");
     }
 }

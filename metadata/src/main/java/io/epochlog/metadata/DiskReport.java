@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataIndex the highest metadata index that the broker persisted (R13)
  * @param allPartitionsDamaged whether synced data was lost that cannot be attributed to particular partitions
  * @param damagedPartitions partitions that lost, or are about to discard, synced data
+ * @param provenProcessIds the sender, and the ended processes whose every synced write the disk is proven to hold
  */
 public record DiskReport(
         @Nullable UUID clusterId,
@@ -19,4 +21,16 @@ public record DiskReport(
         WalPosition walPosition,
         long metadataIndex,
         boolean allPartitionsDamaged,
-        List<PartitionId> damagedPartitions) {}
+        List<PartitionId> damagedPartitions,
+        @Since(4) List<UUID> provenProcessIds) {
+    /** Creates the report of an unproven disk. */
+    public DiskReport(
+            @Nullable UUID clusterId,
+            UUID directoryId,
+            WalPosition walPosition,
+            long metadataIndex,
+            boolean allPartitionsDamaged,
+            List<PartitionId> damagedPartitions) {
+        this(clusterId, directoryId, walPosition, metadataIndex, allPartitionsDamaged, damagedPartitions, List.of());
+    }
+}

@@ -99,11 +99,11 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
     }
 
     private static void writeMember(WireWriter writer, BrokerIncarnation member) {
-        writer.writeLong(member.brokerId()).writeLong(member.incarnation());
+        writer.writeLong(member.brokerId()).writeLong(member.incarnation()).writeBoolean(member.invalid());
     }
 
     private static BrokerIncarnation readMember(WireReader reader) {
-        return new BrokerIncarnation(reader.readInt(), reader.readLong());
+        return new BrokerIncarnation(reader.readInt(), reader.readLong(), reader.readBoolean());
     }
 
     private static List<BrokerIncarnation> readMembers(WireReader reader) {

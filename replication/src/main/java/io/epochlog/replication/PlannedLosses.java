@@ -40,7 +40,8 @@ public final class PlannedLosses {
                 report.allPartitionsDamaged(),
                 Stream.concat(report.damagedPartitions().stream(), unreportedIds.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                report.provenProcessIds());
     }
 
     void recordRegistration(BrokerIncarnation identity) {

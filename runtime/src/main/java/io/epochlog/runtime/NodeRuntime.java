@@ -1,12 +1,15 @@
 package io.epochlog.runtime;
 
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.network.PeerNetwork;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /**
  * Everything nondeterministic that a node uses.
  *
+ * @param processId chosen at random when the process starts
  * @param loop the state thread; {@code network} and {@code random} are confined to it
  * @param threads starts further threads
  * @param disk the node's data directory
@@ -15,9 +18,11 @@ import java.util.random.RandomGenerator;
  */
 public record NodeRuntime(
         int nodeId,
+        UUID processId,
         EventLoop loop,
         ThreadSource threads,
         Disk disk,
+        ProofDirectory proofDirectory,
         PeerNetwork network,
         RandomGenerator random,
         Metrics metrics,
@@ -27,13 +32,26 @@ public record NodeRuntime(
     /** Starts with a batching delay of zero. */
     public NodeRuntime(
             int nodeId,
+            UUID processId,
             EventLoop loop,
             ThreadSource threads,
             Disk disk,
+            ProofDirectory proofDirectory,
             PeerNetwork network,
             RandomGenerator random,
             Metrics metrics) {
-        this(nodeId, loop, threads, disk, network, random, metrics, new BatchingDelay(), new CpuSaturation());
+        this(
+                nodeId,
+                processId,
+                loop,
+                threads,
+                disk,
+                proofDirectory,
+                network,
+                random,
+                metrics,
+                new BatchingDelay(),
+                new CpuSaturation());
     }
 
     /** Starts threads that live as long as the node. Their tasks may block on the disk or compute for long. */

@@ -20,6 +20,7 @@ import io.epochlog.server.client.KafkaListener;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.disk.FileDisk;
+import io.epochlog.server.disk.TmpfsProofDirectory;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.UtilizationSampler;
@@ -46,6 +47,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -106,9 +108,12 @@ final class NodeAssembly {
         monitoring = MonitoringServer.start(config.getMetricsAddress(), stateLoop, metrics, failureHandler);
         runtime = new NodeRuntime(
                 config.getNodeId(),
+                UUID.randomUUID(),
                 stateLoop,
                 new WorkerThreads(failureHandler),
                 disk,
+                new TmpfsProofDirectory(
+                        config.getProofDirectory(System.getenv()), config.getDataDirectory(), config.getNodeId()),
                 network,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 metrics);

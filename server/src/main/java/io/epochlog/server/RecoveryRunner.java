@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -44,9 +45,14 @@ public final class RecoveryRunner {
                         config.getNodeId(), ProtocolVersions.SUPPORTED, loop, timeoutMs, 0, security.peerTls());
                 NodeRuntime runtime = new NodeRuntime(
                         config.getNodeId(),
+                        UUID.randomUUID(),
                         loop,
                         new WorkerThreads(failure::completeExceptionally),
                         disk,
+                        storeName -> {
+                            throw new IllegalStateException(
+                                    "a recovery opens no proof file, but storeName=" + storeName);
+                        },
                         network,
                         new SecureRandom(),
                         new PrometheusMetrics(config.getMaxSeriesCount()));

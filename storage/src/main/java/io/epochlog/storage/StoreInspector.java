@@ -74,7 +74,7 @@ public final class StoreInspector {
 
     /** Returns what the broker would report at its next start. */
     public DiskReport getDiskReport() {
-        return loader.getState().createDiskReport(identity, loader.getWalEnd());
+        return loader.getState().createDiskReport(identity, loader.getWalEnd(), List.of());
     }
 
     /** Returns the logs, sorted by partition. */

@@ -30,6 +30,7 @@ import io.epochlog.storage.recovery.StartupVerifier;
 import io.epochlog.storage.recovery.StoreRecovery;
 import io.epochlog.storage.recovery.VerificationMarker;
 import io.epochlog.storage.wal.WalEntry;
+import io.epochlog.storage.wal.WalProof;
 import io.epochlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.util.Iterator;
@@ -102,13 +103,19 @@ public final class WalLogStore implements LogStore {
                 new ActiveFiles(runtime.disk()));
         VerificationMarker.VerifiedTimes verifiedTimes = VerificationMarker.createMarker(runtime.disk());
         StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
-        StoreJournal journal = new StoreJournal(context, identity, recovery.loader());
+        WalProof proof = new WalProof(
+                runtime.proofDirectory().openFile(WalProof.STORE_NAME),
+                runtime.processId(),
+                recovery.loader().getWalReader(),
+                recovery.loader().getWalEnd());
+        StoreJournal journal = new StoreJournal(context, identity, recovery.loader(), proof);
         recovery.damage().forEach(journal.getRepairs()::restoreMarks);
         WalLogStore store = new WalLogStore(context, identity, journal, verifiedTimes);
         Checkpointer checkpointer = journal.getCheckpointer();
         LOG.info(
-                "Opened the log store: logCount={}, replayedBytes={}, durationMs={}",
+                "Opened the log store: logCount={}, proven={}, replayedBytes={}, durationMs={}",
                 store.logs.size(),
+                proof.getProcessIds().size() > 1,
                 checkpointer.getSchedule().getUncheckpointedBytes(),
                 runtime.loop().getMonotonicMs() - startMs);
         if (journal.getWal().getEndAddress() > 0) {
@@ -157,7 +164,7 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public DiskReport getDiskReport() {
-        return state.createDiskReport(identity, wal.getDurableCursor());
+        return state.createDiskReport(identity, wal.getDurableCursor(), wal.getProvenProcessIds());
     }
 
     @Override

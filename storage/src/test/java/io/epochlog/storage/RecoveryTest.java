@@ -112,7 +112,10 @@ class RecoveryTest {
                 false,
                 List.of());
         fixture.restartAfterPowerLoss();
-        assertThat(fixture.store.getDiskReport()).isEqualTo(expected);
+        assertThat(fixture.store.getDiskReport())
+                .usingRecursiveComparison()
+                .ignoringFields("provenProcessIds")
+                .isEqualTo(expected);
         fixture.evictCache();
         assertThat(fixture.store.getDiskReport().metadataIndex()).isEqualTo(17);
         assertThat(fixture.store.getDurableWalPosition()).isEqualTo(new WalPosition(1, firstSequence + 3));

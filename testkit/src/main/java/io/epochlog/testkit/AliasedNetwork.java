@@ -21,9 +21,11 @@ public record AliasedNetwork(PeerNetwork delegate) implements PeerNetwork {
         NodeRuntime runtime = node.start();
         return new NodeRuntime(
                 node.getNodeId() % DUPLICATE_OFFSET,
+                runtime.processId(),
                 runtime.loop(),
                 runtime.threads(),
                 runtime.disk(),
+                runtime.proofDirectory(),
                 new AliasedNetwork(runtime.network()),
                 runtime.random(),
                 runtime.metrics());

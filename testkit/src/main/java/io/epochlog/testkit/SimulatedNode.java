@@ -2,9 +2,13 @@ package io.epochlog.testkit;
 
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ProtocolVersions;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,8 @@ public final class SimulatedNode {
     private final SplittableRandom random;
     private final SimulatedDisk disk;
     private final InMemoryMetrics metrics = new InMemoryMetrics();
+    private Map<String, ProofFile> proofFiles = new HashMap<>();
+    private Map<String, ProofFile> otherHostProofFiles = new HashMap<>();
     private @Nullable SimulatedProcess process;
     private @Nullable Endpoint endpoint;
     private Runnable stopListener = () -> {};
@@ -49,21 +55,45 @@ public final class SimulatedNode {
         SimulatedProcess started = new SimulatedProcess(simulation, this, random.nextLong(MAX_CLOCK_ORIGIN_NANOS));
         process = started;
         powered = true;
+        SplittableRandom processRandom = random.split();
         return new NodeRuntime(
-                nodeId, started.getStateLoop(), started::startLoop, disk, started, random.split(), metrics);
+                nodeId,
+                new UUID(processRandom.nextLong(), processRandom.nextLong()),
+                started.getStateLoop(),
+                started::startLoop,
+                disk,
+                storeName -> proofFiles.computeIfAbsent(storeName, _ -> new SimulatedProofFile()),
+                started,
+                processRandom,
+                metrics);
     }
 
-    /** Ends the process, if any. The page cache survives, connections close and new ones are refused. */
+    /** Ends the process, if any. The page cache and the proof files survive, connections close and new ones are refused. */
     public void kill() {
         disk.closeAllFiles();
         stopProcess();
     }
 
-    /** Cuts the power. Unsynced writes may be lost, and peers get no response until the next {@link #start}. */
+    /** Cuts the power. The proof files are lost, unsynced writes may be, and peers get no response until the next {@link #start}. */
     public void losePower() {
         powered = false;
         disk.losePower();
+        proofFiles.clear();
         stopProcess();
+    }
+
+    /** Like {@link #kill}, but the proof files are lost. */
+    public void reboot() {
+        proofFiles.clear();
+        kill();
+    }
+
+    /** Ends the process, and attaches the disk to the other of two hosts. Each host keeps its proof files. */
+    public void moveToOtherHost() {
+        Map<String, ProofFile> previousFiles = proofFiles;
+        proofFiles = otherHostProofFiles;
+        otherHostProofFiles = previousFiles;
+        kill();
     }
 
     /** Suspends all threads. Clocks keep running and connections stay open. */

@@ -102,7 +102,7 @@ public final class ControllerClient implements ControllerChannel {
                 .createCounter(
                         "metadata_recoveries_total",
                         "Incarnations of this broker that a recovery of the metadata ended.");
-        processId = new UUID(runtime.random().nextLong(), runtime.random().nextLong());
+        processId = runtime.processId();
         electionWaiters = new ElectionWaiters(runtime.loop(), this::getImage);
         requests = new PendingRequests(runtime.loop(), this::describeDelay);
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());

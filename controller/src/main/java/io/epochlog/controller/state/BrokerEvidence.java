@@ -24,8 +24,34 @@ public record BrokerEvidence(Registration registration, Losses losses, boolean d
         return new BrokerEvidence(registration, losses, declaredLost, value);
     }
 
-    /** {@code processId} and {@code sequence} identify the message that created {@code incarnation}. */
-    public record Registration(long incarnation, UUID processId, int sequence, UUID directoryId) {}
+    /**
+     * R8: returns whether every restart after {@code incarnation} was proven. The disk then holds all that this incarnation
+     * synced, apart from the {@link #losses}, and no process but the latest runs on it.
+     */
+    public boolean isProvenSince(long incarnation) {
+        return incarnation >= registration.firstProvenIncarnation();
+    }
+
+    /**
+     * {@code processId} and {@code sequence} identify the message that created {@code incarnation}.
+     *
+     * @param firstProvenIncarnation the latest incarnation that began without proof. 0, as below feature version 4, stands for {@code incarnation}
+     */
+    public record Registration(
+            long incarnation,
+            UUID processId,
+            int sequence,
+            UUID directoryId,
+            @Since(4) long firstProvenIncarnation) {
+        public Registration {
+            firstProvenIncarnation = firstProvenIncarnation == 0 ? incarnation : firstProvenIncarnation;
+        }
+
+        /** Creates a registration without proof. */
+        public Registration(long incarnation, UUID processId, int sequence, UUID directoryId) {
+            this(incarnation, processId, sequence, directoryId, incarnation);
+        }
+    }
 
     /**
      * The latest incarnations that registered with data missing.

@@ -43,6 +43,11 @@ public final class Catalog {
             ValueType.PATH,
             null,
             "Created if absent. A relative path starts at the directory of the configuration file.");
+    public static final Setting<Optional<String>> PROOF_DIRECTORY = define(
+            "proof.directory",
+            ValueType.PATH.allowAuto(),
+            "auto",
+            "A directory on tmpfs that outlives the process. Its files prove that a restart lost no data. auto: `epochlog-UID` in systemd's runtime directory, or else in `/dev/shm`.");
     public static final Setting<Map<Integer, Endpoint>> CONTROLLERS = define(
             "controllers", ValueType.CONTROLLERS, null, "The peer address of every controller; the same on all nodes.");
     public static final Setting<String> LISTEN_HOST =

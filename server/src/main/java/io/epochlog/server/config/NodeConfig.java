@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.server.loop.Transport;
+import io.epochlog.server.os.Linux;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
@@ -159,6 +160,13 @@ public final class NodeConfig {
 
     public Path getDataDirectory() {
         return Path.of(getValue(Catalog.DATA_DIRECTORY));
+    }
+
+    /** systemd sets {@code RUNTIME_DIRECTORY} in {@code environment} for a unit with {@code RuntimeDirectory=}. */
+    public Path getProofDirectory(Map<String, String> environment) {
+        return baseDirectory.resolve(getValue(Catalog.PROOF_DIRECTORY)
+                .orElseGet(() ->
+                        environment.getOrDefault("RUNTIME_DIRECTORY", "/dev/shm") + "/epochlog-" + Linux.getUserId()));
     }
 
     public InetSocketAddress getKafkaAddress() {

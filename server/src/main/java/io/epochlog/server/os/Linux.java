@@ -42,6 +42,8 @@ public final class Linux {
     private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
 
     private static final int S_IRWXO = 0b111;
+    private static final MethodHandle GET_USER_ID =
+            linkFunction("geteuid", FunctionDescriptor.of(ValueLayout.JAVA_INT));
     private static final MethodHandle UMASK =
             linkFunction("umask", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
     private static final MethodHandle CHMOD =
@@ -88,6 +90,10 @@ public final class Linux {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    public static long getUserId() {
+        return Integer.toUnsignedLong((int) invokeFunction(GET_USER_ID));
     }
 
     /** Frees a range of a file without changing its size. */

@@ -83,9 +83,11 @@ final class ScriptedScenario extends Scenario {
         NodeRuntime base = getNode(brokerId).start();
         NodeRuntime runtime = new NodeRuntime(
                 brokerId,
+                base.processId(),
                 base.loop(),
                 base.threads(),
                 base.disk(),
+                base.proofDirectory(),
                 getProxy(brokerId).wrapNetwork(base.network()),
                 base.random(),
                 base.metrics());

@@ -20,6 +20,7 @@ import io.epochlog.storage.recovery.QuarantineSpace;
 import io.epochlog.storage.recovery.StoreLoader;
 import io.epochlog.storage.wal.WalEntry;
 import io.epochlog.storage.wal.WalFileSet;
+import io.epochlog.storage.wal.WalProof;
 import io.epochlog.storage.wal.WalVerifier;
 import io.epochlog.storage.wal.WalWriter;
 import java.io.IOException;
@@ -51,7 +52,8 @@ public final class StoreJournal {
     private long metadataIndex;
     private Consumer<LogState> compactionObserver = _ -> {};
 
-    public StoreJournal(StoreContext context, DirectoryIdentity identity, StoreLoader loader) throws IOException {
+    public StoreJournal(StoreContext context, DirectoryIdentity identity, StoreLoader loader, WalProof proof)
+            throws IOException {
         this.context = context;
         state = loader.getState();
         cache = loader.getCache();
@@ -70,11 +72,11 @@ public final class StoreJournal {
                 cache.getCheckpointedAddress());
         files.rewriteTail(
                 cache.getView(),
-                loader.getWalReader().getLastFrameAddress(),
+                loader.getWalReader().getLastFrameStart().address(),
                 loader.getWalEnd().address(),
                 loader.getWalReader().findLastAssignedAddress(loader.getWalEnd()));
         wal = new WalWriter(
-                context, cache, files, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
+                context, cache, files, proof, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
         checkpointer = new Checkpointer(
                 context, loader, wal, this::reportDamage, producerFiles, new ProducerMerger(context, this));
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,14 +84,16 @@ public final class StoreState {
         return List.copyOf(damagedPartitions);
     }
 
-    public DiskReport createDiskReport(DirectoryIdentity identity, WalCursor durableCursor) {
+    public DiskReport createDiskReport(
+            DirectoryIdentity identity, WalCursor durableCursor, List<UUID> provenProcessIds) {
         return new DiskReport(
                 identity.clusterId(),
                 identity.directoryId(),
                 durableCursor.toPosition(),
                 metadataIndex,
                 allPartitionsDamaged,
-                listDamagedPartitions());
+                listDamagedPartitions(),
+                provenProcessIds);
     }
 
     public void markAllPartitionsDamaged() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -45,7 +46,7 @@ public final class WalReader {
     private final Set<WalFile> unmarkedFiles = new HashSet<>();
 
     private long loadedAddress;
-    private long lastFrameAddress;
+    private @Nullable WalCursor lastFrameStart;
     private boolean unreadable;
 
     /** Whether the replay needed a block that is unreadable. */
@@ -78,8 +79,8 @@ public final class WalReader {
     }
 
     /** Returns where the last frame of {@link #readFrames} starts, or its start if there was none. */
-    public long getLastFrameAddress() {
-        return lastFrameAddress;
+    public WalCursor getLastFrameStart() {
+        return Objects.requireNonNull(lastFrameStart);
     }
 
     /** Returns the files whose header or size is wrong. */
@@ -104,7 +105,7 @@ public final class WalReader {
     /** Passes the entries of all valid frames from {@code start} to {@code handler}, and returns the end of the last. */
     public WalCursor readFrames(WalCursor start, WalFrames.EntryHandler handler) throws IOException {
         loadedAddress = start.address();
-        lastFrameAddress = start.address();
+        lastFrameStart = start;
         long reportedAddress = start.address();
         WalCursor cursor = start;
         for (WalFrames.Header header = loadFrame(cursor); header != null; header = loadFrame(cursor)) {
@@ -114,7 +115,7 @@ public final class WalReader {
                 throw new IOException(
                         "WAL frame at address=" + cursor.address() + " has a valid checksum but " + e.getMessage(), e);
             }
-            lastFrameAddress = cursor.address();
+            lastFrameStart = cursor;
             cursor = header.end();
             if (cursor.address() - reportedAddress >= PROGRESS_INTERVAL_BYTES) {
                 reportedAddress = cursor.address();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class WalWriter {
     private final StoreContext context;
     private final TailCache cache;
     private final WalFileSet files;
+    private final WalProof proof;
     private final long salt;
     private final Runnable onFrameDurable;
     private final CommitCycle cycle;
@@ -63,12 +65,14 @@ public final class WalWriter {
             StoreContext context,
             TailCache cache,
             WalFileSet files,
+            WalProof proof,
             long salt,
             WalCursor start,
             Runnable onFrameDurable) {
         this.context = context;
         this.cache = cache;
         this.files = files;
+        this.proof = proof;
         this.salt = salt;
         this.onFrameDurable = onFrameDurable;
         cycle = new CommitCycle(
@@ -88,6 +92,10 @@ public final class WalWriter {
 
     public WalCursor getDurableCursor() {
         return durableCursor;
+    }
+
+    public List<UUID> getProvenProcessIds() {
+        return proof.getProcessIds();
     }
 
     public long getEndAddress() {
@@ -220,6 +228,7 @@ public final class WalWriter {
     private WalCursor writeFrame(CacheView view, WalCursor start, Frame frame) throws IOException {
         WalCursor end = WalFrames.writeHeader(view, start, frame.payloadBytes, frame.incarnation, salt);
         files.writeDurably(view, start.address(), end.address());
+        proof.recordSync(end);
         return end;
     }
 
