@@ -50,6 +50,7 @@ final class ActiveController {
     private final Reassignments reassignments;
     private final ProposalHandler proposals;
     private final TopicOperations topics;
+    private final FirstOffsets firstOffsets;
     private final TopicIdRetirement topicIdRetirement;
     private final LeaderBalancer balancer;
     private final LoadBalancer loadBalancer;
@@ -96,9 +97,16 @@ final class ActiveController {
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
         recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
 
+        firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(
-                metrics, settings.limits().lineageEpochCount(), elections, recoveries, reassignments, detector);
-        topics = new TopicOperations(settings.limits(), this::createPlacer, elections);
+                metrics,
+                settings.limits().lineageEpochCount(),
+                elections,
+                recoveries,
+                reassignments,
+                detector,
+                firstOffsets);
+        topics = new TopicOperations(settings.limits(), this::createPlacer, elections, firstOffsets);
         topicIdRetirement =
                 new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
@@ -208,6 +216,7 @@ final class ActiveController {
 
     void runTick() {
         detector.runTick();
+        firstOffsets.finishOverdueDeletions();
         barrierTrigger.run();
         drainTrigger.run();
         reassignmentTrigger.run();
@@ -246,13 +255,15 @@ final class ActiveController {
             ControllerRequest request,
             @Nullable RequestOrigin origin,
             Consumer<ControllerReply> replySender) {
+        Runnable retry =
+                () -> queue.addOperation(laterBatch -> executeRequest(laterBatch, request, origin, replySender));
+        if (firstOffsets.deferCreation(request, retry)) {
+            return;
+        }
         ControllerRecord.PutPendingDeletion earlierDeletion =
                 WriteFencing.findPendingDeletion(batch.getState(), request);
         if (earlierDeletion != null) {
-            fencing.awaitFencing(
-                    earlierDeletion,
-                    () -> queue.addOperation(laterBatch -> executeRequest(laterBatch, request, origin, replySender)),
-                    replySender);
+            fencing.awaitFencing(earlierDeletion, retry, replySender);
             return;
         }
         Supplier<ControllerReply> operation =
@@ -339,6 +350,9 @@ final class ActiveController {
         upgrade.finalizeUpgrade(batch);
         recordActivation(batch);
         batch.addBarrier();
+        if (previousVersion < FeatureVersion.V4) {
+            FirstOffsets.retireUnrecordedNames(batch);
+        }
         if (previousVersion < FeatureVersion.V3) {
             Reassignments.recordOriginalReplicaCounts(batch);
             ChangeOrder.recordUnreplicatedChanges(batch);

@@ -42,6 +42,7 @@ public final class ControllerWarmUp {
     private final LeaderElections elections;
     private final BrokerMembership membership;
     private final ProposalHandler proposals;
+    private final FirstOffsets firstOffsets;
     private final DeltaLog deltaLog = new DeltaLog(0);
     private final ControllerState state = new ControllerState();
     private long entryIndex;
@@ -56,8 +57,15 @@ public final class ControllerWarmUp {
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
         RecoveryElections recoveries =
                 new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
+        firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(
-                metrics, settings.limits().lineageEpochCount(), elections, recoveries, reassignments, detector);
+                metrics,
+                settings.limits().lineageEpochCount(),
+                elections,
+                recoveries,
+                reassignments,
+                detector,
+                firstOffsets);
     }
 
     /** Uses about a second of CPU time on a background thread. */
@@ -99,7 +107,8 @@ public final class ControllerWarmUp {
         TopicOperations topics = new TopicOperations(
                 ControllerSettings.DEFAULTS.limits(),
                 current -> new ReplicaPlacer(current, ControllerSettings.DEFAULTS.peerLimit(), new SplittableRandom(1)),
-                elections);
+                elections,
+                firstOffsets);
         for (int index = 0; index < TOPIC_COUNT; index++) {
             ControllerRequest.CreateTopic request = new ControllerRequest.CreateTopic(
                     new UUID(-index, index + 1),

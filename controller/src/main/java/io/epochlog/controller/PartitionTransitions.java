@@ -49,10 +49,14 @@ final class PartitionTransitions {
     }
 
     /** Every record so far is less than the increment above the last epoch's start or above an earlier gap. */
-    private static List<OffsetGap> addGap(PartitionState state, int epoch) {
+    static long computeOffsetBound(PartitionState state) {
         long lastStartOffset = state.lastStart() == null ? 0 : state.lastStart().startOffset();
-        long endOffset = Math.addExact(
+        return Math.addExact(
                 Math.max(lastStartOffset, state.getGaps().getMinRecordOffset()), OffsetGap.OFFSET_INCREMENT);
+    }
+
+    private static List<OffsetGap> addGap(PartitionState state, int epoch) {
+        long endOffset = computeOffsetBound(state);
         return Stream.concat(
                         state.offsetGaps().stream(),
                         Stream.of(new OffsetGap(epoch, endOffset, endOffset, state.minLogStartOffset())))
@@ -122,7 +126,7 @@ final class PartitionTransitions {
 
     /** Until an epoch after a forced election has committed, successive leaders can begin its gap at different offsets. */
     private static List<OffsetGap> locateGaps(List<OffsetGap> gaps, LineageEntry start, EpochLineage lineage) {
-        if (gaps.isEmpty()) {
+        if (gaps.isEmpty() || gaps.getLast().isInitial()) {
             return gaps;
         }
         List<LineageEntry> ancestry = lineage.listAncestry(start.parentEpoch(), Integer.MAX_VALUE);

@@ -23,6 +23,7 @@ final class ProposalHandler {
     private final LeaderElections elections;
     private final RecoveryElections recoveries;
     private final FailureDetector detector;
+    private final FirstOffsets firstOffsets;
     private final Reassignments reassignments;
     private final ControllerMetrics metrics;
     private final HandOverBackoff handOverBackoff = new HandOverBackoff();
@@ -36,7 +37,9 @@ final class ProposalHandler {
             LeaderElections elections,
             RecoveryElections recoveries,
             Reassignments reassignments,
-            FailureDetector detector) {
+            FailureDetector detector,
+            FirstOffsets firstOffsets) {
+        this.firstOffsets = firstOffsets;
         this.metrics = metrics;
         this.lineageEpochCount = lineageEpochCount;
         this.elections = elections;
@@ -49,6 +52,9 @@ final class ProposalHandler {
         PartitionId partitionId = proposal.partitionId();
         PartitionState partition = batch.getImage().findPartition(partitionId);
         if (partition == null) {
+            if (proposal instanceof PartitionProposal.ReportDeletedEnd report) {
+                firstOffsets.handleReport(batch, sender, report);
+            }
             return;
         }
         boolean fromLeader = sender.equals(partition.leader());
@@ -75,6 +81,7 @@ final class ProposalHandler {
                 }
             }
             case PartitionProposal.ReportPosition report -> recoveries.handleReport(batch, sender, report);
+            case PartitionProposal.ReportDeletedEnd _ -> {}
             case PartitionProposal.IncrementEpoch increment -> {
                 if (fromLeader && increment.epoch() == partition.epoch() && partition.isEpochStarted()) {
                     elections.electLeader(batch, partitionId, sender, ElectionKind.PLANNED);

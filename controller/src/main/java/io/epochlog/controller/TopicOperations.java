@@ -6,6 +6,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -32,12 +33,15 @@ final class TopicOperations {
 
     private final Function<ControllerState, ReplicaPlacer> placerFactory;
     private final LeaderElections elections;
+    private final FirstOffsets firstOffsets;
     private final ControllerSettings.StateLimits limits;
 
     TopicOperations(
             ControllerSettings.StateLimits limits,
             Function<ControllerState, ReplicaPlacer> placerFactory,
-            LeaderElections elections) {
+            LeaderElections elections,
+            FirstOffsets firstOffsets) {
+        this.firstOffsets = firstOffsets;
         this.limits = limits;
         this.placerFactory = placerFactory;
         this.elections = elections;
@@ -95,12 +99,13 @@ final class TopicOperations {
         if (limited) {
             checkLimits(batch, assignments);
         }
+        long firstOffset = FirstOffsets.selectFirstOffset(batch, request.name());
         if (!request.validateOnly()) {
             int firstEpoch = image.getFeatureVersion() >= FeatureVersion.V3
                     ? batch.getState().getFirstEpoch()
                     : 0;
             batch.changeImage(new MetadataRecord.PutTopic(request.topicId(), request.name(), config, firstEpoch));
-            createPartitions(batch, request.topicId(), 0, assignments);
+            createPartitions(batch, request.topicId(), 0, firstOffset, assignments);
         }
         return new ControllerReply.TopicCreated(request.topicId(), partitionCount, replicationFactor);
     }
@@ -130,7 +135,8 @@ final class TopicOperations {
                 request.assignments());
         checkLimits(batch, assignments);
         if (!request.validateOnly()) {
-            createPartitions(batch, topic.id(), currentCount, assignments);
+            long firstOffset = topic.partitions().getFirst().getGaps().getFirstOffset();
+            createPartitions(batch, topic.id(), currentCount, firstOffset, assignments);
         }
     }
 
@@ -188,6 +194,7 @@ final class TopicOperations {
                     topic.name() + " holds the committed offsets and cannot be deleted");
         }
         GroupProtections.checkReleased(topic, List.of());
+        firstOffsets.recordDeletion(batch, topic);
         int highestEpoch = topic.partitions().stream()
                 .mapToInt(PartitionState::epoch)
                 .max()
@@ -283,7 +290,11 @@ final class TopicOperations {
     }
 
     /** R3: a new partition's ISR is its live replicas. */
-    private void createPartitions(WriteBatch batch, UUID topicId, int firstIndex, List<List<Integer>> assignments) {
+    private void createPartitions(
+            WriteBatch batch, UUID topicId, int firstIndex, long firstOffset, List<List<Integer>> assignments) {
+        List<OffsetGap> gaps = firstOffset == 0
+                ? List.of()
+                : List.of(OffsetGap.createInitialGap(batch.getState().getFirstEpoch(), firstOffset));
         List<ControllerRecord> records = new ArrayList<>();
         int index = firstIndex;
         for (List<Integer> replicas : assignments) {
@@ -302,7 +313,7 @@ final class TopicOperations {
                             -1,
                             -1,
                             0,
-                            List.of()))));
+                            gaps))));
         }
         batch.addRecords(records);
     }

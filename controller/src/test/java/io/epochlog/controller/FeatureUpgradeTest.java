@@ -140,10 +140,10 @@ class FeatureUpgradeTest {
     }
 
     @Test
-    void deletesTopicAndRestartsWithBrokersOfTheFirstRelease() {
+    void refusesTopicDeletionAndRestartsWithBrokersOfTheFirstRelease() {
         List.of(1, 2, 3).forEach(this::restartAsOldRelease);
         assertThat(cluster.getError(new ControllerRequest.DeleteTopic(cluster.createTopic("events", 1))))
-                .isEqualTo(ControllerError.NONE);
+                .isEqualTo(ControllerError.INVALID_REQUEST);
 
         cluster.killBrokers(1);
         TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());

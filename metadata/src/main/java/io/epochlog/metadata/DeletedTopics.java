@@ -18,8 +18,8 @@ import org.pcollections.TreePSet;
  * @param tombstones the deleted topics whose IDs are not retired
  * @param endIndexesBySeries for each series of {@link TopicIds}, the index below which its IDs are retired
  */
-record DeletedTopics(PSortedSet<UUID> tombstones, PSortedMap<Long, Long> endIndexesBySeries) {
-    static final DeletedTopics EMPTY = new DeletedTopics(TreePSet.empty(), TreePMap.empty());
+record DeletedTopics(PSortedSet<UUID> tombstones, PSortedMap<Long, Long> endIndexesBySeries, DeletedNames names) {
+    static final DeletedTopics EMPTY = new DeletedTopics(TreePSet.empty(), TreePMap.empty(), DeletedNames.EMPTY);
 
     /** {@code topicId} must not be that of an existing topic. */
     boolean containsId(UUID topicId) {
@@ -27,7 +27,11 @@ record DeletedTopics(PSortedSet<UUID> tombstones, PSortedMap<Long, Long> endInde
     }
 
     DeletedTopics addId(UUID topicId) {
-        return isRetired(topicId) ? this : new DeletedTopics(tombstones.plus(topicId), endIndexesBySeries);
+        return isRetired(topicId) ? this : new DeletedTopics(tombstones.plus(topicId), endIndexesBySeries, names);
+    }
+
+    DeletedTopics withNames(DeletedNames newNames) {
+        return new DeletedTopics(tombstones, endIndexesBySeries, newNames);
     }
 
     DeletedTopics retireIds(MetadataRecord.RetireTopicIds range) {
@@ -40,7 +44,7 @@ record DeletedTopics(PSortedSet<UUID> tombstones, PSortedMap<Long, Long> endInde
             }
         }
         return new DeletedTopics(
-                tombstones.minusAll(retiredIds), endIndexesBySeries.plus(range.series(), range.endIndex()));
+                tombstones.minusAll(retiredIds), endIndexesBySeries.plus(range.series(), range.endIndex()), names);
     }
 
     List<MetadataRecord> listRetirements() {

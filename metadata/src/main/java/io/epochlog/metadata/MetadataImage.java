@@ -162,6 +162,10 @@ public final class MetadataImage {
         return !topics.containsKey(topicId) && deletedTopics.containsId(topicId);
     }
 
+    public DeletedNames getDeletedNames() {
+        return deletedTopics.names();
+    }
+
     public @Nullable PartitionState findPartition(PartitionId partitionId) {
         Topic topic = topics.get(partitionId.topicId());
         return topic == null
@@ -231,6 +235,12 @@ public final class MetadataImage {
                     newDeletedTopics = newDeletedTopics.addId(topicId);
                 }
                 case MetadataRecord.RetireTopicIds range -> newDeletedTopics = newDeletedTopics.retireIds(range);
+                case MetadataRecord.PutDeletedName entry ->
+                    newDeletedTopics =
+                            newDeletedTopics.withNames(newDeletedTopics.names().putEntry(entry));
+                case MetadataRecord.RetireTopicNames names ->
+                    newDeletedTopics =
+                            newDeletedTopics.withNames(newDeletedTopics.names().retireNames(names));
                 case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state) -> {
                     Topic topic = Objects.requireNonNull(newTopics.get(partitionId.topicId()));
                     newTopics = newTopics.plus(topic.id(), putPartition(topic, partitionId.index(), state));
@@ -269,6 +279,7 @@ public final class MetadataImage {
         history.addRecords(records);
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);
+        deletedTopics.names().addRecords(records);
         deletedTopics.tombstones().forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
         // Retirements come last, so that an incomplete copy of these records never shows an existing topic as deleted
         // (R12).
@@ -287,7 +298,12 @@ public final class MetadataImage {
             if (!topic.isInternal()) {
                 newTopics = newTopics.plus(
                         topic.id(),
-                        new Topic(topic.id(), topic.name(), topic.config().withDefaults(defaults), topic.partitions()));
+                        new Topic(
+                                topic.id(),
+                                topic.name(),
+                                topic.config().withDefaults(defaults),
+                                topic.partitions(),
+                                topic.firstEpoch()));
             }
         }
         return newTopics;

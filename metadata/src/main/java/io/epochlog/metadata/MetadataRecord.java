@@ -2,6 +2,7 @@ package io.epochlog.metadata;
 
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
@@ -75,6 +76,19 @@ public sealed interface MetadataRecord {
     @WireTag(210)
     @Since(2)
     record RetireTopicIds(long series, long endIndex) implements MetadataRecord {}
+
+    /**
+     * The deleted topics of {@code topicName} had records only below {@code endOffset}. The last was deleted in the first entry
+     * at or after {@code deletionIndex}.
+     */
+    @WireTag(500)
+    @Since(4)
+    record PutDeletedName(String topicName, long endOffset, long deletionIndex) implements MetadataRecord {}
+
+    /** Removes {@code topicNames} from the {@link DeletedNames}, and makes every new topic start at {@code endOffset} or above. */
+    @WireTag(501)
+    @Since(4)
+    record RetireTopicNames(List<String> topicNames, long endOffset) implements MetadataRecord {}
 
     /** Sets the defaults of new and existing topics. A record for each topic would not fit in one log entry. */
     @WireTag(440)

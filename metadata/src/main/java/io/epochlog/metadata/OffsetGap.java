@@ -1,10 +1,10 @@
 package io.epochlog.metadata;
 
 /**
- * The offsets that a forced election leaves unused, so that no offset ever names two records. Many clients send no epoch,
- * and would miss new records below their position.
+ * The offsets that a forced election or a deleted topic of the same name leaves unused, so that no offset ever names two records.
+ * Many clients send no epoch, and would miss new records below their position.
  *
- * @param epoch the forced election's epoch
+ * @param epoch the forced election's epoch, or the partition's first epoch
  * @param startOffset where the first epoch at or above {@code epoch} starts in the lineage of the last started epoch;
  *     equal to {@code endOffset} until there is one
  * @param endOffset the minimum offset of a record of {@code epoch} or a later epoch
@@ -14,6 +14,16 @@ package io.epochlog.metadata;
 public record OffsetGap(int epoch, long startOffset, long endOffset, long deletedOffset) {
     /** More records than any epoch holds. */
     public static final long OFFSET_INCREMENT = 1_000_000_000_000L;
+
+    /** Returns the gap with which a partition begins if deleted topics of its name used the offsets below {@code firstOffset}. */
+    public static OffsetGap createInitialGap(int firstEpoch, long firstOffset) {
+        return new OffsetGap(firstEpoch, 0, firstOffset, firstOffset);
+    }
+
+    /** A forced election's gap ends above every record, and so above every deleted one. */
+    public boolean isInitial() {
+        return deletedOffset == endOffset;
+    }
 
     public OffsetGap withStartOffset(long newStartOffset) {
         return new OffsetGap(epoch, newStartOffset, endOffset, deletedOffset);

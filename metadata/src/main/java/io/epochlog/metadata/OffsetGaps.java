@@ -15,6 +15,16 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return gaps.isEmpty() ? 0 : gaps.getLast().endOffset();
     }
 
+    /** Returns the offset at which the partition began. Lower offsets belong to deleted topics of the same name. */
+    public long getFirstOffset() {
+        return !gaps.isEmpty() && gaps.getFirst().isInitial() ? gaps.getFirst().endOffset() : 0;
+    }
+
+    /** Returns whether {@code epoch} precedes the initial gap, and so belongs to a deleted topic. */
+    public boolean isPredecessorEpoch(int epoch) {
+        return getFirstOffset() > 0 && epoch < gaps.getFirst().epoch();
+    }
+
     /** Returns the first offset from {@code offset} on that is in no gap. */
     public long skipForward(long offset) {
         long result = offset;
@@ -27,7 +37,7 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return result;
     }
 
-    /** Returns the lowest position that has the same records before it as {@code offset}. */
+    /** Returns the lowest position from the first offset on that has the same records before it as {@code offset}. */
     public long skipBackward(long offset) {
         long result = offset;
         for (int index = gaps.size() - 1; index >= 0; index--) {
@@ -36,7 +46,7 @@ public record OffsetGaps(List<OffsetGap> gaps) {
                 result = gap.startOffset();
             }
         }
-        return result;
+        return gaps.isEmpty() ? result : Math.max(result, getFirstOffset());
     }
 
     /** Returns whether {@code position} is past the start of a gap, where only a removed record can have led a consumer. */

@@ -7,6 +7,8 @@ import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.PartitionLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -81,7 +83,10 @@ final class ReplicaSet {
         if (topicsRemoved) {
             context.store().listPartitions().stream()
                     .filter(partitionId -> image.isTopicDeleted(partitionId.topicId()))
-                    .forEach(partitionId -> deleteReplica(partitionId, -1));
+                    .forEach(partitionId -> {
+                        reportDeletedEnd(image, partitionId);
+                        deleteReplica(partitionId, -1);
+                    });
         }
         leaders.handleBrokerChanges(changedBrokerIds);
         followers.reviewElectionWaiters();
@@ -215,6 +220,17 @@ final class ReplicaSet {
             completeClose();
         } else if (replica.getRole() == null) {
             applyPartition(context.controller().getImage(), replica.getLog().getPartitionId());
+        }
+    }
+
+    /** R12: the topic's successor starts above this offset. The role ends first, so that no later record commits. */
+    private void reportDeletedEnd(MetadataImage image, PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        if (replica != null && !replica.isRewriting() && image.getFeatureVersion() >= FeatureVersion.V4) {
+            replica.closeRole(-1);
+            context.proposals()
+                    .sendOnce(new PartitionProposal.ReportDeletedEnd(
+                            partitionId, replica.getLog().getLogEndOffset()));
         }
     }
 

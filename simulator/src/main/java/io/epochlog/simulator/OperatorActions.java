@@ -4,14 +4,12 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.client.SimulatedClient;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -19,7 +17,6 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 
 /** What an operator does to a cluster while faults are injected. Any of these requests may fail. */
 final class OperatorActions {
-    private static final String SECOND_TOPIC_NAME = "recreated";
     private static final int MAX_PARTITION_COUNT = 5;
 
     private final SimulatedCluster cluster;
@@ -28,6 +25,7 @@ final class OperatorActions {
     private final Topic topic;
     private final ReplicaChecker checker;
     private final SimulatedClient client;
+    private final RecreationFault recreation;
 
     OperatorActions(SimulatedCluster cluster, Topic topic, ReplicaChecker checker) {
         this.cluster = cluster;
@@ -36,6 +34,7 @@ final class OperatorActions {
         simulation = cluster.getSimulation();
         random = simulation.getRandom();
         client = new SimulatedClient(cluster, topic.name());
+        recreation = new RecreationFault(cluster, this::sendRequest);
     }
 
     /** The process ends after its handover. It is started again at once if faults have ended meanwhile. */
@@ -100,7 +99,7 @@ final class OperatorActions {
         });
     }
 
-    /** No client uses the added partitions or the second topic, but they must become healthy like any other. */
+    /** No client uses the added partitions, but they must become healthy like any other. */
     void changeTopics() {
         Topic current = cluster.getImage().findTopic(topic.id());
         if (current != null && current.partitions().size() < MAX_PARTITION_COUNT && random.nextInt(3) == 0) {
@@ -109,12 +108,7 @@ final class OperatorActions {
                     topic.id(), partitionCount, partitionCount + 1, List.of(), false));
             return;
         }
-        Topic previous = cluster.getImage().findTopic(SECOND_TOPIC_NAME);
-        if (previous != null) {
-            sendRequest(new ControllerRequest.DeleteTopic(previous.id()));
-        }
-        sendRequest(new ControllerRequest.CreateTopic(
-                TopicIds.generateId(cluster.getImage(), random), SECOND_TOPIC_NAME, 1, 3, List.of(), Map.of(), false));
+        recreation.injectFault();
     }
 
     private void sendRequest(ControllerRequest request) {

@@ -147,6 +147,13 @@ public final class DeleteRecordsHandler {
         long offset = requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK
                 ? arrivalOffsets.getOrDefault(leader, highWatermark)
                 : requestedOffset;
+        long firstOffset = leader.getGaps().getFirstOffset();
+        if (offset >= 0 && offset <= firstOffset && firstOffset > 0) {
+            // No record precedes the first offset, which exceeds the high watermark until the first append.
+            result.setLowWatermark(leader.getEarliestOffset());
+            callback.accept(Errors.NONE);
+            return;
+        }
         if (offset < 0 || offset > highWatermark) {
             callback.accept(Errors.OFFSET_OUT_OF_RANGE);
             return;

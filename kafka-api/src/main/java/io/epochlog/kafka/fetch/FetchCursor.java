@@ -182,7 +182,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         return servingLeader != null
                 && servingLeader.isEpochCommitted()
                 && gaps.equals(servingLeader.getGaps())
-                && getOffset() == servingLeader.getLog().getHighWatermark();
+                && getOffset() == Math.max(servingLeader.getLog().getHighWatermark(), gaps.getFirstOffset());
     }
 
     /** Returns null if the result is final, which it becomes when the leadership stops serving (R1, R10). */
@@ -277,7 +277,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     /** Has the response copy {@code sizeBytes}, as just measured by {@link PartitionLog#measureCached}, from the cache. */
     void selectCachedRecords(PartitionLog log, int sizeBytes) {
-        if (gaps.isEmpty()) {
+        if (getOffset() >= gaps.getMinRecordOffset()) {
             recordBytes = sizeBytes;
         } else {
             holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaChecker {
     private final SimulatedCluster cluster;
     private final DeletionChecker deletionChecker;
+    private final NameReuseChecker nameReuseChecker = new NameReuseChecker();
     private final Map<PartitionId, ObservedPartition> partitions = new LinkedHashMap<>();
     private final Map<Integer, BrokerView> views = new HashMap<>();
 
@@ -45,6 +46,7 @@ public final class ReplicaChecker {
     }
 
     public void checkAllReplicas() {
+        nameReuseChecker.checkOffsets();
         deletionChecker.recordImage(cluster.getImage());
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             if (!broker.node().isServing()) {
@@ -140,6 +142,7 @@ public final class ReplicaChecker {
                 ObservedPartition partition =
                         partitions.computeIfAbsent(partitionId, id -> new ObservedPartition(id, !topic.isInternal()));
                 partition.recordState(partitionId, state);
+                nameReuseChecker.addPartition(topic, partitionId, partition.committed);
                 PartitionLog log = broker.findLog(partitionId);
                 if (log != null) {
                     ObservedReplica replica =
