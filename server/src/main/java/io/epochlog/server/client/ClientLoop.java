@@ -250,6 +250,8 @@ final class ClientLoop {
                 rejectSocket(
                         socket,
                         "it has not authenticated within client.transfer.timeout.ms=" + limits.transferTimeoutMs());
+            } else if (socket.hasOutputExpired(nowMs)) {
+                rejectSocket(socket, "its host has acknowledged no packet for " + ConnectionExpiry.TIMEOUT_MS + " ms");
             } else if (socket.computeIdleMs(nowMs) > limits.idleTimeoutMs()) {
                 socket.closeNow();
             }

@@ -82,6 +82,10 @@ final class ClientSocket implements SocketIo.Listener {
     private boolean authenticated;
     private boolean awaitingFirstRequest = true;
     private boolean reading = true;
+
+    /** Whether the client may not have acknowledged all output. */
+    private boolean outputPending;
+
     private boolean dispatchScheduled;
     private boolean paused;
     private boolean prefixRejected;
@@ -216,6 +220,7 @@ final class ClientSocket implements SocketIo.Listener {
             if (unsentBytes == 0) {
                 outputProgressMs = loop.getEventMs();
             }
+            outputPending = true;
             io.writeBytes(bytes);
         }
     }
@@ -274,6 +279,16 @@ final class ClientSocket implements SocketIo.Listener {
     /** Returns 0 once the client has authenticated. */
     long computeUnauthenticatedMs(long nowMs) {
         return authenticated || link.getSession().isAuthenticated() ? 0 : nowMs - connectedMs;
+    }
+
+    /** See {@link ConnectionExpiry}. A connection that becomes idle costs one system call. */
+    boolean hasOutputExpired(long nowMs) {
+        if (!outputPending || !channel.isOpen() || nowMs - inputProgressMs < ConnectionExpiry.TIMEOUT_MS) {
+            return false;
+        }
+        ConnectionExpiry.OutputState state = ConnectionExpiry.readOutputState(channel);
+        outputPending = state != ConnectionExpiry.OutputState.ACKNOWLEDGED || unsentBytes > 0;
+        return state == ConnectionExpiry.OutputState.EXPIRED;
     }
 
     long computeIdleMs(long nowMs) {

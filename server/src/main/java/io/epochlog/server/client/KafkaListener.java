@@ -137,6 +137,7 @@ public final class KafkaListener {
     private static boolean tryConfigure(Channel channel) {
         try {
             Sockets.configureChannel(channel);
+            ConnectionExpiry.configureKeepAlive(channel);
             return true;
         } catch (ChannelException _) {
             return false;

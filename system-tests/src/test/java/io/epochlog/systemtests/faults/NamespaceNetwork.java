@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -76,6 +77,22 @@ final class NamespaceNetwork implements BeforeEachCallback, AfterEachCallback {
         }
     }
 
+    /** Also drops the packets of the client connection from {@code clientPort}. */
+    void dropConnection(int clientPort) {
+        dropPorts(Integer.toString(clientPort));
+    }
+
+    /** Also drops the packets of each client connection, from the first that begins with a request of {@code apiKeys}. */
+    void dropConnectionsAtRequests(ApiKeys... apiKeys) {
+        applyRules("add set bridge faults ports { type inet_service; flags dynamic; }");
+        for (ApiKeys apiKey : apiKeys) {
+            // With timestamps, the TCP header has 32 bytes. The API key follows the request's size of 4 bytes.
+            applyRules("add rule bridge faults forward ip saddr %s tcp doff 8 @th,288,16 %d add @ports { tcp sport }"
+                    .formatted(getAddress(CLIENTS), apiKey.id));
+        }
+        dropPorts("@ports");
+    }
+
     /** Limits what {@code nodeId} receives, until the end of the test. */
     void limitInboundRate(int nodeId, long bytesPerSecond) {
         ExternalCommand.runChecked("tc -n %s qdisc replace dev port%d root tbf rate %dbps burst 128kb latency 20ms"
@@ -135,6 +152,13 @@ final class NamespaceNetwork implements BeforeEachCallback, AfterEachCallback {
                 + bridgeNamespace);
         runIp(namespaceOption + "address add " + getAddress(endpointId) + "/28 dev " + interfaceName);
         runIp("-n " + bridgeNamespace + " link set " + bridgePort + " master hub up");
+    }
+
+    private void dropPorts(String ports) {
+        for (String field : List.of("sport", "dport")) {
+            applyRules("add rule bridge faults forward ip %caddr %s tcp %s %s drop"
+                    .formatted(field.charAt(0), getAddress(CLIENTS), field, ports));
+        }
     }
 
     private void applyRules(String rules) {
