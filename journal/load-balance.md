@@ -29,6 +29,17 @@ The latency gain was not measured alone.
 - The simulator's seeds are too short for three windows. With a window of 300 ms and plans after one report, 400 seeds passed, 19 of
   them with moves.
 
+## Off by default
+
+`controller.leader.max.excess.percent` is 0; the runs above used 8. The alternative was to ship it enabled.
+
+| | Enabled | Disabled (chosen) |
+|---|---|---|
+| Gain | Planned load of 1.03 to 1.04 of the mean, in a unit with two guessed constants. Measured messages stayed at 1.07 to 1.12 | None |
+| Cost | 16 to 102 leader changes in a healthy cluster, each with a pause and metadata refreshes. It splits blocks of consecutive partitions, and overwrites an operator's replica order | The busiest broker keeps 1.14 to 1.32 of the mean load |
+
+The default changes once alternating runs with uneven traffic show a lower p99, or a higher rate at the same p99.
+
 ## Not solved
 
 - Reads are not counted, so a topic with many groups is underrated.

@@ -22,7 +22,7 @@ public record ControllerSettings(
         StateLimits limits) {
     public static final ControllerSettings DEFAULTS = new ControllerSettings(
             new FailureDetection(50, 1_000, 1_500, 1_500, 200),
-            new LeaderBalance(250, 5_000, 160, 8, 100_000),
+            new LeaderBalance(250, 5_000, 160, 0, 100_000),
             new Distribution(4_096, 8 << 20, 32),
             2_000,
             1_000,
@@ -103,7 +103,10 @@ public record ControllerSettings(
      *
      * @param delayMs how long a broker must have been healthy first
      * @param movesPerBroker the most leaderships that one broker receives per round; 0 disables the return
-     * @param maxExcessPercent how far above the mean a broker's load may stay; 0 keeps the preferred replicas as assigned
+     * @param maxExcessPercent how far above the mean a broker's load may stay; 0, the default, keeps the preferred replicas
+     *     as assigned. With 8, the planned load of the busiest broker fell from up to 1.32 of the mean to 1.03. It is off because
+     *     no latency gain has been measured, while each move interrupts a partition. Turn it on if hot partitions or a large
+     *     group saturate one broker while others have spare CPU (journal/load-balance.md)
      * @param minLoad the load, in microseconds per second, up to which no broker is worth relieving
      */
     public record LeaderBalance(

@@ -100,6 +100,17 @@ final class LoadBalanceTest {
         assertThat(listPreferredIds(scenario)).isEqualTo(initialIds);
     }
 
+    @Test
+    void keepsPreferredLeadersByDefault() {
+        ClusterScenario scenario =
+                createScenario(ControllerSettings.DEFAULTS.leaderBalance().maxExcessPercent(), 0);
+        List<Integer> initialIds = listPreferredIds(scenario);
+
+        runLoad(scenario, 60, index -> index == 0 ? 10 : 2);
+
+        assertThat(listPreferredIds(scenario)).isEqualTo(initialIds);
+    }
+
     /** Sends each partition's batches per second to its leader, without retries. */
     private void runLoad(ClusterScenario scenario, int seconds, IntUnaryOperator batchCountByIndex) {
         for (int second = 0; second < seconds; second++) {
@@ -129,6 +140,10 @@ final class LoadBalanceTest {
     }
 
     private static ClusterScenario createScenario(long minLoad) {
+        return createScenario(8, minLoad);
+    }
+
+    private static ClusterScenario createScenario(int maxExcessPercent, long minLoad) {
         NodeSettings fixed = NodeSettings.FIXED_LEADERS;
         return new ClusterScenario(
                 3,
@@ -141,7 +156,7 @@ final class LoadBalanceTest {
                         fixed.replication(),
                         fixed.kafkaApi(),
                         ControllerSettings.DEFAULTS.withLeaderBalance(
-                                new ControllerSettings.LeaderBalance(250, 5_000, 160, 8, minLoad)),
+                                new ControllerSettings.LeaderBalance(250, 5_000, 160, maxExcessPercent, minLoad)),
                         fixed.raft()),
                 Map.of());
     }
