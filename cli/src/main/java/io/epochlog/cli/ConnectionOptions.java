@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.utils.Utils;
@@ -110,6 +111,22 @@ public final class ConnectionOptions {
         timeouts.keySet().removeAll(getFileSettings().keySet());
         Properties properties = getClientProperties();
         properties.putAll(timeouts);
+        return properties;
+    }
+
+    /** Like {@link #getRecordClientProperties}, with a request timeout that exceeds the time for which a broker holds a Fetch. */
+    Properties getConsumerProperties() {
+        Properties properties = getRecordClientProperties();
+        int maxWaitMs = getFileInteger("fetch.max.wait.ms", ConsumerConfig.DEFAULT_FETCH_MAX_WAIT_MS);
+        if (!getFileSettings().containsKey("request.timeout.ms")) {
+            long timeoutMs = Long.parseLong(properties.getProperty("request.timeout.ms"))
+                    + Math.max(0, maxWaitMs - ConsumerConfig.DEFAULT_FETCH_MAX_WAIT_MS);
+            properties.put("request.timeout.ms", Long.toString(Math.min(timeoutMs, Integer.MAX_VALUE)));
+        } else if (getFileInteger("request.timeout.ms", 0) <= maxWaitMs && getFileInteger("fetch.min.bytes", 1) > 1) {
+            throw new CommandException(
+                    "request.timeout.ms=%s must exceed fetch.max.wait.ms=%d, or each Fetch of less than fetch.min.bytes times out"
+                            .formatted(properties.get("request.timeout.ms"), maxWaitMs));
+        }
         return properties;
     }
 

@@ -185,7 +185,7 @@ final class ConsumeCommand implements Callable<Integer> {
     }
 
     private KafkaConsumer<byte[], byte[]> createConsumer() {
-        Properties properties = connection.getRecordClientProperties();
+        Properties properties = connection.getConsumerProperties();
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
         properties.put(
