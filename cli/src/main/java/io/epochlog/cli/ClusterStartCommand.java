@@ -109,7 +109,7 @@ final class ClusterStartCommand implements Callable<Integer> {
                         ? "Stop it with: epochlog cluster stop --data-directory " + root
                         : "Press Ctrl-C to stop it.");
         if (!isDetached) {
-            superviseNodes(cluster, output);
+            superviseNodes(cluster, command.commandLine().getErr());
         }
         return CommandLine.ExitCode.OK;
     }
@@ -131,7 +131,7 @@ final class ClusterStartCommand implements Callable<Integer> {
                 brokerCpus.isBlank() ? List.of() : List.of(brokerCpus.strip().split("\\s*:\\s*", -1)));
     }
 
-    private static void superviseNodes(LocalCluster cluster, PrintWriter output) throws InterruptedException {
+    private static void superviseNodes(LocalCluster cluster, PrintWriter errorOutput) throws InterruptedException {
         List<Integer> runningIds = cluster.listRunningNodeIds();
         while (!runningIds.isEmpty()) {
             Thread.sleep(SUPERVISION_INTERVAL);
@@ -139,7 +139,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             List<Integer> currentIds = cluster.listRunningNodeIds();
             for (int nodeId : runningIds) {
                 if (!currentIds.contains(nodeId) && !JvmShutdown.isInProgress()) {
-                    output.printf(
+                    errorOutput.printf(
                             "%s exited; its log is %s%n",
                             cluster.getNode(nodeId), cluster.getDirectory().getLogFile(nodeId));
                 }

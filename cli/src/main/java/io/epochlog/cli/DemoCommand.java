@@ -11,6 +11,7 @@ import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.TemporaryCluster;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -40,26 +41,28 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() {
         Workload workload = WorkloadParser.parseFile(
                 Installation.getHomeDirectory().resolve("bench/workloads/demo.properties"), Map.of());
-        printLine("Starting 3 controllers and 3 brokers as separate processes.");
+        printProgress("Starting 3 controllers and 3 brokers as separate processes.");
         BenchReport report;
         try (TemporaryCluster temporary = TemporaryCluster.start(parentDirectory, ClusterSpec.DEFAULTS)) {
             LocalCluster cluster = temporary.getCluster();
-            printLine("Cluster is ready at %s, in %s."
+            printProgress("Cluster is ready at %s, in %s."
                     .formatted(
                             cluster.getBootstrapServers(),
                             cluster.getDirectory().root()));
-            printLine(
+            printProgress(
                     "Stock Kafka clients now produce and consume container events. Broker 0, a partition leader, gets SIGKILL under load.\n");
-            report = new BenchRun(workload, BenchOptions.forCluster(cluster), line -> printLine("  " + line)).run();
+            report = new BenchRun(workload, BenchOptions.forCluster(cluster), line -> printProgress("  " + line)).run();
             if (!report.isPassed()) {
-                printLine("\n" + TextReport.format(report));
+                printLine(command.commandLine().getOut(), "\n" + TextReport.format(report));
                 return CommandLine.ExitCode.SOFTWARE;
             }
             cluster.waitUntilHealthy();
         }
-        printLine(String.format(
-                Locale.ROOT,
-                """
+        printLine(
+                command.commandLine().getOut(),
+                String.format(
+                        Locale.ROOT,
+                        """
 
                 Longest stall  %,.0f ms
                 Verification   PASSED: %,d records acknowledged and read by %d consumer groups;
@@ -67,16 +70,20 @@ final class DemoCommand implements Callable<Integer> {
                 Broker 0       restarted and in sync again
 
                 The cluster is stopped and its data deleted. To run your own: bin/epochlog cluster start""",
-                report.longestStallMs(),
-                report.verification().acknowledgedCount(),
-                workload.topology().groupCount()));
+                        report.longestStallMs(),
+                        report.verification().acknowledgedCount(),
+                        workload.topology().groupCount()));
         return CommandLine.ExitCode.OK;
     }
 
+    private void printProgress(String line) {
+        printLine(command.commandLine().getErr(), line);
+    }
+
     /** Prints nothing after SIGINT, when the clients only report that their cluster is being deleted. */
-    private void printLine(String line) {
+    private static void printLine(PrintWriter output, String line) {
         if (!JvmShutdown.isInProgress()) {
-            command.commandLine().getOut().println(line);
+            output.println(line);
         }
     }
 }

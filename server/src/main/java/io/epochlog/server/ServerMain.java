@@ -18,6 +18,9 @@ public final class ServerMain {
     private static final int EXIT_INTERNAL_FAILURE = 1;
     private static final int EXIT_OPERATOR_ERROR = 2;
 
+    /** bin/epochlog names the role whose JVM options it selected. It does not parse every form of a properties file. */
+    private static final String JVM_ROLE_VARIABLE = "EPOCHLOG_JVM_ROLE";
+
     private ServerMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -34,6 +37,7 @@ public final class ServerMain {
             KeyedCollectionInstaller.installCollections();
             HostResolver.configureJvmCache();
             NodeConfig config = NodeConfig.readConfig(configFile, environment);
+            checkJvmRole(config.getValue(Catalog.NODE_ROLE), environment.get(JVM_ROLE_VARIABLE));
             Logging.configureLogging(config.getValue(Catalog.LOG_FORMAT).equals("json"));
             SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
 
@@ -49,6 +53,14 @@ public final class ServerMain {
             }
         } catch (RuntimeException | Error failure) {
             haltProcess(failure);
+        }
+    }
+
+    private static void checkJvmRole(String role, @Nullable String jvmRole) {
+        if (jvmRole != null && !jvmRole.equals(role)) {
+            throw new OperatorException(
+                    "node.role=" + role + ", but bin/epochlog selected " + jvmRole
+                            + ".jvm-options; put node.role on one line of a regular file, without escapes, or set EPOCHLOG_CONFIG_NODE_ROLE");
         }
     }
 

@@ -14,10 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The packaged archive, unpacked elsewhere and run through a symbolic link. */
 @Tag("long")
@@ -46,7 +50,7 @@ class DistributionTest {
     void demoPassesAndCleansUp() {
         CommandResult result =
                 createCommand("demo", "--temporary-directory", "demo").run().assertSuccess();
-        assertThat(result.output()).contains("Longest stall", "PASSED");
+        assertThat(result.output()).contains("Longest stall", "PASSED").doesNotContain("Cluster is ready");
         assertThat(demoDirectory).isEmptyDirectory();
     }
 
@@ -54,7 +58,7 @@ class DistributionTest {
     void terminatedDemoCleansUp() {
         try (TestProcess demo =
                 createCommand("demo", "--temporary-directory", "demo").start()) {
-            demo.waitForOutput("Cluster is ready");
+            demo.waitForErrorOutput("Cluster is ready");
             List<ProcessHandle> nodes = demo.getProcess().children().toList();
             assertThat(nodes).hasSizeGreaterThanOrEqualTo(6);
             demo.getProcess().destroy();
@@ -72,7 +76,7 @@ class DistributionTest {
     void nodesExitWithKilledDemo() {
         try (TestProcess demo =
                 createCommand("demo", "--temporary-directory", "demo").start()) {
-            demo.waitForOutput("Cluster is ready");
+            demo.waitForErrorOutput("Cluster is ready");
             List<ProcessHandle> nodes = demo.getProcess().children().toList();
             assertThat(nodes)
                     .hasSizeGreaterThanOrEqualTo(6)
@@ -182,6 +186,43 @@ class DistributionTest {
     void argumentsAreUtf8InAnyLocale() {
         runScript("LC_ALL=C ./epochlog \"$(printf 'M\\303\\241laga')\"").assertFailure(2, "'M\u00e1laga'");
         runScript("./epochlog topic create \"$(printf 'M\\341laga')\"").assertFailure(2, "cannot be decoded as UTF-8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"topic list", "simulate", "bench", "server"})
+    void jvmWarningsAndErrorsGoToStandardError(String command) {
+        Map.of("-Xlog:gc+jni+cds", "No tag set matches", "-Xms1k", "Too small initial heap")
+                .forEach((option, expectedText) -> {
+                    CommandResult result =
+                            runScript("EPOCHLOG_JVM_OPTIONS=%s ./epochlog %s --unknown".formatted(option, command));
+
+                    assertThat(result.output()).isEmpty();
+                    assertThat(result.errorOutput()).contains(expectedText);
+                });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "node.role=Controller, false",
+        "'#comment\\rnode.role : controller\\r', false",
+        "\\357\\273\\277node.role=controller, false",
+        "'#node.role=controller\\nrack=node.role=controller\\nnode.role=broker', true"
+    })
+    void serverGetsTheJvmOptionsOfItsRole(String escapedConfig, boolean expectedBroker) {
+        CommandResult result = runScript(
+                "printf '%s' >node.properties; EPOCHLOG_JVM_OPTIONS=-XX:+PrintCommandLineFlags ./epochlog server --config node.properties 2>&1"
+                        .formatted(escapedConfig));
+
+        assertThat(result.output()).contains("-XX:MaxGCPauseMillis=" + (expectedBroker ? 10 : 20));
+    }
+
+    @Test
+    void serverRefusesTheJvmOptionsOfAnotherRole() throws IOException {
+        Files.writeString(
+                directory.resolve("node.properties"),
+                "node.role=\\\n  controller\nnode.id=1000\ndata.directory=node.properties/data\ncontrollers=1000@127.0.0.1:9093\n");
+
+        runScript("./epochlog server --config node.properties").assertFailure(2, "selected broker.jvm-options");
     }
 
     private CommandResult runScript(String script) {
