@@ -84,6 +84,12 @@ final class TopicValidation {
                     + config.getMaxCompactionLagMs();
         } else if (config.isCompacted() && internalTopic) {
             problem = "cleanup.policy=compact is invalid for an internal topic, which its coordinator compacts";
+        } else if (internalTopic
+                && (config.getMinCompactionLagMs() != TopicConfig.DEFAULTS.getMinCompactionLagMs()
+                        || config.getMaxCompactionLagMs() != TopicConfig.DEFAULTS.getMaxCompactionLagMs()
+                        || config.getDeleteRetentionMs() != TopicConfig.DEFAULTS.getDeleteRetentionMs())) {
+            problem =
+                    "min.compaction.lag.ms, max.compaction.lag.ms and delete.retention.ms have no effect on an internal topic, which its coordinator compacts";
         } else if (config.isCompacted()) {
             checkFeatureVersion4("cleanup.policy=compact", featureVersion);
         }

@@ -123,6 +123,11 @@ class TopicOperationsTest {
                 new ControllerRequest.AlterTopicSettings(topicId, Map.of("retention.ms", "5"), List.of(), false),
                 ControllerError.INVALID_CONFIG,
                 "committed offsets");
+        assertRefused(
+                new ControllerRequest.AlterTopicSettings(
+                        topicId, Map.of("min.compaction.lag.ms", "5"), List.of(), false),
+                ControllerError.INVALID_CONFIG,
+                "no effect on an internal topic");
     }
 
     /** With a record for each topic, the log entry of a large cluster would exceed its limit and end the controller. */

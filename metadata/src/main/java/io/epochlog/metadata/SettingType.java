@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The values that a setting accepts. {@code normalizer} returns the canonical form of a stripped value, or null if it is invalid. */
 public record SettingType(Kind kind, String expected, Function<String, @Nullable String> normalizer) {
     static final SettingType BOOLEAN = createChoice("true", "false").withKind(Kind.BOOLEAN);
+    static final SettingType FALSE = createChoice("false").withKind(Kind.BOOLEAN);
     static final SettingType RATIO = new SettingType(Kind.DOUBLE, "a number from 0 to 1", value -> {
         double ratio = new BigDecimal(value).doubleValue();
         return ratio < 0 || ratio > 1 ? null : Double.toString(ratio);
@@ -49,6 +50,10 @@ public record SettingType(Kind kind, String expected, Function<String, @Nullable
                                 .distinct()
                                 .sorted()
                                 .collect(Collectors.joining(","))));
+    }
+
+    static SettingType createConstant(long value) {
+        return new SettingType(Kind.LONG, Long.toString(value), createRange(value, value).normalizer);
     }
 
     static SettingType createLong(long minimum) {

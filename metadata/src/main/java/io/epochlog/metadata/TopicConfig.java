@@ -52,7 +52,9 @@ public record TopicConfig(
                 .filter(key -> !TopicSetting.isDiscarded(key))
                 .forEach(key -> merged.remove(TopicSetting.getByKey(key).getKey()));
         settings.forEach((key, value) -> {
-            if (!TopicSetting.isDiscarded(key)) {
+            if (TopicSetting.isDiscarded(key)) {
+                TopicSetting.checkDiscardedValue(key, value);
+            } else {
                 TopicSetting setting = TopicSetting.getByKey(key);
                 merged.put(setting.getKey(), setting.normalizeValue(value));
             }
@@ -132,10 +134,6 @@ public record TopicConfig(
 
     public int getMaxDecompressedRecordBytes() {
         return Integer.parseInt(getValue(TopicSetting.MAX_DECOMPRESSED_MESSAGE_BYTES));
-    }
-
-    public boolean usesLogAppendTime() {
-        return getValue(TopicSetting.MESSAGE_TIMESTAMP_TYPE).equals("LogAppendTime");
     }
 
     public boolean isIdempotenceRequired() {

@@ -40,20 +40,20 @@ public enum TopicSetting {
             "message.timestamp.type",
             "log.message.timestamp.type",
             "CreateTime",
-            SettingType.createChoice("CreateTime", "LogAppendTime"),
-            "CreateTime keeps the producer's timestamps; LogAppendTime gives consumers the brokers' time."),
+            SettingType.createChoice("CreateTime"),
+            "Only CreateTime: brokers need the producer's timestamps to recognize a retried batch."),
     MESSAGE_TIMESTAMP_AFTER_MAX_MS(
             "message.timestamp.after.max.ms",
             "log.message.timestamp.after.max.ms",
             "3600000",
             SettingType.createLong(0),
-            "With CreateTime, milliseconds by which a timestamp may be ahead of the brokers' time."),
+            "Milliseconds by which a timestamp may be ahead of the brokers' time."),
     MESSAGE_TIMESTAMP_BEFORE_MAX_MS(
             "message.timestamp.before.max.ms",
             "log.message.timestamp.before.max.ms",
             Long.toString(Long.MAX_VALUE),
             SettingType.createLong(0),
-            "With CreateTime, milliseconds by which a timestamp may be behind the brokers' time."),
+            "Milliseconds by which a timestamp may be behind the brokers' time."),
     REQUIRE_IDEMPOTENCE(
             "require.idempotence",
             "require.idempotence",
@@ -94,7 +94,7 @@ public enum TopicSetting {
             "unclean.leader.election.enable",
             "unclean.leader.election.enable",
             "false",
-            SettingType.createChoice("false").withKind(SettingType.Kind.BOOLEAN),
+            SettingType.FALSE,
             "Only false: an unclean election can lose acknowledged records, and needs an operator's command."),
     COMPRESSION_TYPE(
             "compression.type",
@@ -111,22 +111,69 @@ public enum TopicSetting {
     SEGMENT_INDEX_BYTES("segment.index.bytes", "log.index.size.max.bytes", "10485760", SettingType.createInt(4)),
     INDEX_INTERVAL_BYTES("index.interval.bytes", "log.index.interval.bytes", "4096", SettingType.createInt(0)),
     PREALLOCATE("preallocate", "log.preallocate", "false", SettingType.BOOLEAN),
-    FILE_DELETE_DELAY_MS("file.delete.delay.ms", "log.segment.delete.delay.ms", "60000", SettingType.createLong(0)),
+    FILE_DELETE_DELAY_MS(
+            "file.delete.delay.ms",
+            "log.segment.delete.delay.ms",
+            "60000",
+            SettingType.createRange(0, 60_000).withKind(SettingType.Kind.LONG),
+            "At most the default: the files of deleted records are not kept."),
     FLUSH_MESSAGES(
             "flush.messages", "log.flush.interval.messages", Long.toString(Long.MAX_VALUE), SettingType.createLong(1)),
     FLUSH_MS("flush.ms", "log.flush.interval.ms", Long.toString(Long.MAX_VALUE), SettingType.createLong(0)),
-    REMOTE_STORAGE_ENABLE("remote.storage.enable", "remote.storage.enable", "false", SettingType.BOOLEAN),
-    LOCAL_RETENTION_MS("local.retention.ms", "log.local.retention.ms", "-2", SettingType.createLong(-2)),
-    LOCAL_RETENTION_BYTES("local.retention.bytes", "log.local.retention.bytes", "-2", SettingType.createLong(-2)),
-    REMOTE_LOG_COPY_DISABLE("remote.log.copy.disable", "remote.log.copy.disable", "false", SettingType.BOOLEAN),
+    REMOTE_STORAGE_ENABLE(
+            "remote.storage.enable",
+            "remote.storage.enable",
+            "false",
+            SettingType.FALSE,
+            TopicSetting.NO_REMOTE_STORAGE),
+    LOCAL_RETENTION_MS(
+            "local.retention.ms",
+            "log.local.retention.ms",
+            "-2",
+            SettingType.createConstant(-2),
+            TopicSetting.NO_REMOTE_STORAGE),
+    LOCAL_RETENTION_BYTES(
+            "local.retention.bytes",
+            "log.local.retention.bytes",
+            "-2",
+            SettingType.createConstant(-2),
+            TopicSetting.NO_REMOTE_STORAGE),
+    REMOTE_LOG_COPY_DISABLE(
+            "remote.log.copy.disable",
+            "remote.log.copy.disable",
+            "false",
+            SettingType.FALSE,
+            TopicSetting.NO_REMOTE_STORAGE),
     REMOTE_LOG_DELETE_ON_DISABLE(
-            "remote.log.delete.on.disable", "remote.log.delete.on.disable", "false", SettingType.BOOLEAN),
-    REMOTE_COPY_LAG_MS("remote.copy.lag.ms", "remote.copy.lag.ms", "0", SettingType.createLong(-1)),
-    REMOTE_COPY_LAG_BYTES("remote.copy.lag.bytes", "remote.copy.lag.bytes", "-1", SettingType.createLong(-1)),
+            "remote.log.delete.on.disable",
+            "remote.log.delete.on.disable",
+            "false",
+            SettingType.FALSE,
+            TopicSetting.NO_REMOTE_STORAGE),
+    REMOTE_COPY_LAG_MS(
+            "remote.copy.lag.ms",
+            "remote.copy.lag.ms",
+            "0",
+            SettingType.createConstant(0),
+            TopicSetting.NO_REMOTE_STORAGE),
+    REMOTE_COPY_LAG_BYTES(
+            "remote.copy.lag.bytes",
+            "remote.copy.lag.bytes",
+            "-1",
+            SettingType.createConstant(-1),
+            TopicSetting.NO_REMOTE_STORAGE),
     MESSAGE_DOWNCONVERSION_ENABLE(
             "message.downconversion.enable", "log.message.downconversion.enable", "true", SettingType.BOOLEAN),
     ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(
-            "errors.deadletterqueue.group.enable", "errors.deadletterqueue.group.enable", "false", SettingType.BOOLEAN);
+            "errors.deadletterqueue.group.enable",
+            "errors.deadletterqueue.group.enable",
+            "false",
+            SettingType.FALSE,
+            "Only false: there are no share groups, whose rejected records the topic would keep.");
+
+    private static final String NO_REMOTE_STORAGE =
+            "Only the default: there is no remote storage, so retention.ms and retention.bytes alone limit what is kept.";
+    private static final String TIMESTAMP_DIFFERENCE_KEY = "message.timestamp.difference.max.ms";
 
     private final String key;
     private final String clusterKey;
@@ -176,9 +223,20 @@ public enum TopicSetting {
             case "leader.replication.throttled.replicas",
                     "follower.replication.throttled.replicas",
                     "message.format.version",
-                    "message.timestamp.difference.max.ms" -> true;
+                    TIMESTAMP_DIFFERENCE_KEY -> true;
             default -> false;
         };
+    }
+
+    /** Throws an {@link IllegalArgumentException} if {@code value} of a discarded {@code key} would have refused records in Kafka 3. */
+    static void checkDiscardedValue(String key, String value) {
+        if (key.strip().equals(TIMESTAMP_DIFFERENCE_KEY)) {
+            SettingType.createConstant(Long.MAX_VALUE)
+                    .normalizeValue(
+                            TIMESTAMP_DIFFERENCE_KEY,
+                            value,
+                            "Use message.timestamp.before.max.ms and message.timestamp.after.max.ms instead.");
+        }
     }
 
     public String getKey() {
@@ -202,11 +260,9 @@ public enum TopicSetting {
         return description;
     }
 
-    /** Returns whether a broker of release 0.1.0 would disregard another value than the default. */
+    /** Returns whether a broker of an earlier release would disregard another value than the default. */
     public boolean needsFeatureVersion4() {
-        return this == MESSAGE_TIMESTAMP_TYPE
-                || this == MESSAGE_TIMESTAMP_BEFORE_MAX_MS
-                || this == MAX_DECOMPRESSED_MESSAGE_BYTES;
+        return this == MESSAGE_TIMESTAMP_BEFORE_MAX_MS || this == MAX_DECOMPRESSED_MESSAGE_BYTES;
     }
 
     /** Returns the canonical form of {@code value}, or throws an {@link IllegalArgumentException} that names the cause. */

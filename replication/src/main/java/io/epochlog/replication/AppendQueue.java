@@ -102,10 +102,6 @@ final class AppendQueue {
             callback.handleResult(Status.NOT_LEADER, -1, false);
             return;
         }
-        if (leader.usesLogAppendTime()) {
-            // The flag tells a comparison that stored headers do not bound the producer's timestamps.
-            BatchHeader.setLogAppendTime(batch, BatchHeader.getMaxTimestampMs(batch, batch.position()));
-        }
         waitingBatches.add(new WaitingBatch(
                 batch, connectionId, admission, callback, context.clock().getActiveMs(), null));
         if (leaderSet.hasBackloggedQueues()) {
@@ -278,9 +274,6 @@ final class AppendQueue {
 
     private void writeBatch(ByteBuffer batch, long nowMs) {
         PartitionLog log = leader.getLog();
-        if (leader.usesLogAppendTime()) {
-            BatchHeader.setLogAppendTime(batch, context.getAppendTimeMs());
-        }
         BatchHeader.assignPosition(batch, batch.position(), log.getLogEndOffset(), leader.getEpoch());
         log.append(batch, context.medianClock().createStampMs(log));
         context.metrics().appendedRecords.add(BatchHeader.getOffsetCount(batch, batch.position()));

@@ -18,10 +18,9 @@ record BatchLimits(
         int maxDecompressedRecordBytes,
         long maxTimestampAheadMs,
         long maxTimestampBehindMs,
-        boolean usesLogAppendTime,
         boolean requiresKeys) {
     static final BatchLimits NONE =
-            new BatchLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, false, false);
+            new BatchLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, false);
 
     /** Shared by most leaders, so that it stays in the CPU cache. */
     private static final BatchLimits DEFAULTS = new BatchLimits(TopicConfig.DEFAULTS);
@@ -32,9 +31,8 @@ record BatchLimits(
         this(
                 config.getMaxMessageBytes(),
                 config.getMaxDecompressedRecordBytes(),
-                config.usesLogAppendTime() ? Long.MAX_VALUE : config.getMaxTimestampAheadMs(),
-                config.usesLogAppendTime() ? Long.MAX_VALUE : config.getMaxTimestampBehindMs(),
-                config.usesLogAppendTime(),
+                config.getMaxTimestampAheadMs(),
+                config.getMaxTimestampBehindMs(),
                 config.isCompacted());
     }
 

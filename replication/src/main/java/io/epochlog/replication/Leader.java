@@ -10,7 +10,6 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.Invariants;
-import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.PartitionLog;
@@ -150,14 +149,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     @Override
     public long getMaxValidTimestampMs() {
         return limits.getMaxTimestampMs(context.getAppendTimeMs());
-    }
-
-    @Override
-    public long findLogAppendTimeMs(long offset) {
-        ByteBuffer batch = usesLogAppendTime() && offset >= log.getLogStartOffset()
-                ? log.readCached(offset, log.getLogEndOffset(), 0)
-                : null;
-        return batch != null && BatchHeader.hasLogAppendTime(batch, 0) ? BatchHeader.getMaxTimestampMs(batch, 0) : -1;
     }
 
     @Override
@@ -320,10 +311,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
             isr.close();
             interruptRequests();
         }
-    }
-
-    boolean usesLogAppendTime() {
-        return limits.usesLogAppendTime();
     }
 
     boolean isStarted() {

@@ -56,9 +56,6 @@ public interface PartitionLeader {
     /** Returns the highest record timestamp that the topic accepts now. */
     long getMaxValidTimestampMs();
 
-    /** Returns the log append time of the committed batch at {@code offset}, or -1 if it has none or has left the cache. */
-    long findLogAppendTimeMs(long offset);
-
     /** Counts a request that this broker serves because it leads this offsets partition. */
     void recordCoordinatorRequest();
 

@@ -20,7 +20,6 @@ public final class BatchHeader {
     private static final int PRODUCER_EPOCH_POSITION = 51;
     private static final int FIRST_SEQUENCE_POSITION = 53;
     private static final int COMPRESSION_MASK = 0x07;
-    public static final int LOG_APPEND_TIME_FLAG = 0x08;
     private static final int RECORD_COUNT_POSITION = 57;
 
     private BatchHeader() {}
@@ -147,20 +146,6 @@ public final class BatchHeader {
     /** Sets the two fields that the leader assigns, which the batch CRC does not cover. */
     public static void assignPosition(ByteBuffer buffer, int position, long baseOffset, int leaderEpoch) {
         buffer.putLong(position, baseOffset).putInt(position + LEADER_EPOCH_POSITION, leaderEpoch);
-    }
-
-    /** Returns whether consumers take the batch's largest timestamp for that of every record. */
-    public static boolean hasLogAppendTime(ByteBuffer buffer, int position) {
-        return (buffer.getShort(position + ATTRIBUTES_POSITION) & LOG_APPEND_TIME_FLAG) != 0;
-    }
-
-    /** Gives the one batch that remains in {@code batch} a log append time. Its records keep the producer's timestamps. */
-    public static void setLogAppendTime(ByteBuffer batch, long timeMs) {
-        int position = batch.position();
-        batch.putShort(position + ATTRIBUTES_POSITION, (short)
-                        (batch.getShort(position + ATTRIBUTES_POSITION) | LOG_APPEND_TIME_FLAG))
-                .putLong(position + MAX_TIMESTAMP_POSITION, timeMs);
-        batch.putInt(position + CHECKSUM_POSITION, getChecksum(batch) ^ computeChecksumDifference(batch.slice()));
     }
 
     /** Returns the offset after the last of the whole batches that remain in {@code batches}, at least one. */

@@ -10,7 +10,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
-/** P4 for batches that compaction or a log append time has rewritten, and for transactional ones. */
+/** P4 for batches that compaction has rewritten, and for transactional ones. */
 final class RewrittenBatchMatchTest {
     private static final long PRODUCER_ID = 7;
     private static final long TIMESTAMP_MS = 5_000;
@@ -42,17 +42,6 @@ final class RewrittenBatchMatchTest {
         fixture.waitUntil(() -> fixture.listFiles(".segment").isEmpty());
 
         assertThat(matchBatch(createBatch(0, "a", "b"))).isEqualTo(CONFLICT);
-    }
-
-    @Test
-    void renumberedBatchConflictsIfItsLogAppendTimePrecedesItsTimestamps() {
-        ByteBuffer original = createBatch(0, "a");
-        BatchHeader.setLogAppendTime(original, TIMESTAMP_MS - 1);
-        log.commitBatch(original);
-        ByteBuffer renumbered = createBatch(1, "a");
-        BatchHeader.setLogAppendTime(renumbered, TIMESTAMP_MS);
-
-        assertThat(matchBatch(renumbered)).isEqualTo(CONFLICT);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.epochlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.within;
 
 import io.epochlog.metadata.TopicSetting;
 import io.epochlog.systemtests.fixture.ClusterFixture;
@@ -17,13 +16,11 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -136,25 +133,11 @@ class TopicSettingsTest {
     }
 
     @Test
-    void logAppendTimeReplacesProducersTimestamp() throws Exception {
-        TopicPartition partition = new TopicPartition(
-                clients.createTopic("stamped", 1, Map.of("message.timestamp.type", "LogAppendTime")), 0);
-        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("compression.type", "lz4"));
-                KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of())) {
-            long appendTimeMs = producer.send(new ProducerRecord<>(partition.topic(), 0, 5L, "key", "value"))
-                    .get()
-                    .timestamp();
-            assertThat(appendTimeMs).isCloseTo(System.currentTimeMillis(), within(120_000L));
-            consumer.assign(List.of(partition));
-            ConsumerRecord<String, String> record =
-                    consumer.poll(StockClients.TIMEOUT).iterator().next();
-            assertThat(record.timestampType()).isEqualTo(TimestampType.LOG_APPEND_TIME);
-            assertThat(record.timestamp()).isEqualTo(appendTimeMs);
-            assertThat(consumer.offsetsForTimes(Map.of(partition, 1_000L))
-                            .get(partition)
-                            .timestamp())
-                    .isEqualTo(appendTimeMs);
-        }
+    void refusesUnsupportedSettings() {
+        CLUSTER.runCommandInJvm("topic", "create", "stamped", "--config", "message.timestamp.type=LogAppendTime")
+                .assertFailure("Only CreateTime");
+        CLUSTER.runCommandInJvm("cluster", "defaults", "--config", "remote.storage.enable=true")
+                .assertFailure("there is no remote storage");
     }
 
     @Test

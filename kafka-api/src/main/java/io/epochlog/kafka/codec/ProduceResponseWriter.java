@@ -23,7 +23,8 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
 
     @Override
     void writePartitionFields(ProduceResult result) {
-        output.putLong(result.baseOffset).putLong(result.logAppendTimeMs);
+        output.putLong(result.baseOffset);
+        output.putLong(-1); // No log append time.
         if (version >= FIRST_VERSION_WITH_LOG_START) {
             output.putLong(result.logStartOffset);
         }

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 /** One partition of a Produce response. */
 public class ProduceResult extends PartitionResult {
     protected long baseOffset;
-    protected long logAppendTimeMs = -1;
     protected long logStartOffset;
     protected @Nullable String errorMessage;
 }

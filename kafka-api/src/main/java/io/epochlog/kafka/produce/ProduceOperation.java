@@ -177,7 +177,6 @@ final class ProduceOperation implements ResponseFrame {
             partitionIndex = index;
             // Some clients read an error with offset 0 as a success.
             baseOffset = -1;
-            logAppendTimeMs = -1;
             logStartOffset = -1;
         }
 
@@ -253,7 +252,6 @@ final class ProduceOperation implements ResponseFrame {
             }
             if (status == AppendResult.Status.COMMITTED) {
                 baseOffset = resultOffset;
-                logAppendTimeMs = Objects.requireNonNull(leader).findLogAppendTimeMs(resultOffset);
                 logStartOffset = Objects.requireNonNull(leader).getLog().getLogStartOffset();
             } else {
                 handleFailure(status, Objects.requireNonNull(topic));

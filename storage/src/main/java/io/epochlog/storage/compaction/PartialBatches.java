@@ -25,12 +25,11 @@ final class PartialBatches {
      */
     static ByteBuffer copyRecords(ByteBuffer batch, BitSet indexes, RecordCursor cursor) throws IOException {
         int compressionId = indexes.isEmpty() ? CompressionType.NONE.id : BatchHeader.getCompressionId(batch, 0);
-        int timeFlag = batch.getShort(BatchHeader.ATTRIBUTES_POSITION) & BatchHeader.LOG_APPEND_TIME_FLAG;
         if (indexes.cardinality() == BatchHeader.getRecordCount(batch, 0)) {
             ByteBuffer copy = FileIo.concatenateBuffers(List.of(batch));
             BatchHeader.describeRecords(
                     copy,
-                    compressionId | timeFlag,
+                    compressionId,
                     BatchHeader.getBaseTimestampMs(batch, 0),
                     BatchHeader.getMaxTimestampMs(batch, 0),
                     indexes.cardinality());
@@ -56,12 +55,7 @@ final class PartialBatches {
             }
         }
         ByteBuffer result = output.buffer().flip();
-        BatchHeader.describeRecords(
-                result,
-                compressionId | timeFlag,
-                baseTimestampMs,
-                timeFlag == 0 ? maxTimestampMs : BatchHeader.getMaxTimestampMs(batch, 0),
-                indexes.cardinality());
+        BatchHeader.describeRecords(result, compressionId, baseTimestampMs, maxTimestampMs, indexes.cardinality());
         return result;
     }
 }

@@ -232,9 +232,7 @@ final class TimestampSearch {
                     cursor.beginRecord();
                     TimestampLookup.Found record = new TimestampLookup.Found(
                             BatchHeader.getBaseOffset(batch, 0) + cursor.getOffsetDelta(),
-                            BatchHeader.hasLogAppendTime(batch, 0)
-                                    ? BatchHeader.getMaxTimestampMs(batch, 0)
-                                    : cursor.getTimestampMs(),
+                            cursor.getTimestampMs(),
                             BatchHeader.getLeaderEpoch(batch, 0));
                     if (record.offset() >= startOffset
                             && record.timestampMs() >= minTimestampMs

@@ -148,10 +148,6 @@ public final class ProducerBatchSearch {
     }
 
     private long findMinTimestampMs() throws RecordFormatException {
-        if (BatchHeader.hasLogAppendTime(batch, 0)) {
-            // The stored bounds are the brokers' times, and say nothing about the producer's timestamps.
-            return Long.MIN_VALUE;
-        }
         long timestampMs = Long.MAX_VALUE;
         try (RecordCursor cursor = new RecordCursor(batch)) {
             while (cursor.hasRemaining()) {
