@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.RecentChanges;
+import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -72,13 +73,14 @@ final class ChangeOrder {
             when !alter.validateOnly() -> {
                 Map<String, String> values = new TreeMap<>(alter.settings());
                 alter.resetKeys().forEach(key -> values.putIfAbsent(key, "default"));
-                values.forEach((key, value) -> addTopicChange(alter.topicId(), "setting=" + key, value));
+                values.forEach((key, value) -> addTopicChange(alter.topicId(), "setting=" + key.strip(), value));
             }
             case ControllerRequest.AlterClusterSettings alter
             when !alter.validateOnly() -> {
                 Map<String, String> values = new TreeMap<>(alter.settings());
                 alter.resetKeys().forEach(key -> values.putIfAbsent(key, "default"));
-                values.forEach((key, value) -> addChange("the cluster-wide setting=" + key, value));
+                values.forEach((key, value) ->
+                        addChange("the cluster-wide setting=" + ClusterSettings.normalizeKey(key), value));
             }
             case ControllerRequest.AlterQuotas alter -> {
                 Map<String, String> values = new TreeMap<>(alter.values());

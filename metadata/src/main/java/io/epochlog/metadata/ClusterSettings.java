@@ -37,7 +37,13 @@ public record ClusterSettings(Map<String, String> overrides) {
     }
 
     public static boolean isKnownKey(String key) {
-        return KEYS.contains(key.strip()) || TopicSetting.findByKey(key.strip()) != null;
+        return KEYS.contains(normalizeKey(key));
+    }
+
+    /** Returns the key under which {@code key} is stored. A topic setting's own name stands for its default. */
+    public static String normalizeKey(String key) {
+        TopicSetting setting = TopicSetting.findByKey(key.strip());
+        return setting == null ? key.strip() : setting.getClusterKey();
     }
 
     public int getPartitionCount() {
@@ -68,11 +74,11 @@ public record ClusterSettings(Map<String, String> overrides) {
         return values;
     }
 
-    /** Like {@link TopicConfig#mergeSettings}. A topic setting's own name stands for its default. */
+    /** Like {@link TopicConfig#mergeSettings}. */
     public ClusterSettings mergeSettings(Map<String, String> settings, List<String> resetKeys) {
         Map<String, String> merged = new TreeMap<>(overrides);
-        resetKeys.forEach(key -> putValue(merged, key.strip(), null));
-        settings.forEach((key, value) -> putValue(merged, key.strip(), value));
+        resetKeys.forEach(key -> putValue(merged, normalizeKey(key), null));
+        settings.forEach((key, value) -> putValue(merged, normalizeKey(key), value));
         return new ClusterSettings(merged);
     }
 
@@ -88,7 +94,7 @@ public record ClusterSettings(Map<String, String> overrides) {
             }
         }
         for (TopicSetting setting : TopicSetting.values()) {
-            if (setting.getClusterKey().equals(key) || setting.getKey().equals(key)) {
+            if (setting.getClusterKey().equals(key)) {
                 target.compute(setting.getClusterKey(), (_, _) -> value == null ? null : setting.normalizeValue(value));
                 return;
             }

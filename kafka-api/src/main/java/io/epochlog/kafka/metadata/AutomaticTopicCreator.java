@@ -4,6 +4,7 @@ import io.epochlog.kafka.audit.AuditLog;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicIds;
@@ -28,6 +29,7 @@ record AutomaticTopicCreator(BrokerContext context) {
         if (request.allowAutoTopicCreation()
                 && request.topics() != null
                 && context.getImage().getClusterSettings().isAutomaticCreationEnabled()) {
+            ChangeForwarder forwarder = new ChangeForwarder(exchange, TIMEOUT_MS);
             request.topics().stream()
                     .map(MetadataRequestData.MetadataRequestTopic::name)
                     .filter(name -> name != null
@@ -37,19 +39,17 @@ record AutomaticTopicCreator(BrokerContext context) {
                             && AccessGate.mayCreateTopic(context, exchange.getSession(), name))
                     .distinct()
                     .limit(MAX_TOPICS_PER_REQUEST)
-                    .forEach(name -> createTopic(exchange, name, barrier));
+                    .forEach(name -> createTopic(exchange, name, forwarder, barrier));
         }
         barrier.completePart();
     }
 
-    private void createTopic(Exchange exchange, String name, CompletionBarrier barrier) {
+    private void createTopic(Exchange exchange, String name, ChangeForwarder forwarder, CompletionBarrier barrier) {
         AuditLog.logRequest(exchange, ACTION, List.of("topic=" + name));
         UUID topicId = TopicIds.generateId(context.getImage(), context.runtime().random());
         barrier.addPart();
-        context.sendToController(
-                new ControllerRequest.CreateTopic(topicId, name, -1, -1, List.of(), Map.of(), false),
-                TIMEOUT_MS,
-                reply -> {
+        forwarder.sendChange(
+                new ControllerRequest.CreateTopic(topicId, name, -1, -1, List.of(), Map.of(), false), reply -> {
                     AuditLog.logResult(
                             exchange,
                             ACTION,

@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.kafka.operator.OperatorProtocol;
+import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
@@ -310,6 +312,11 @@ final class KafkaTestClient implements ClientConnection {
         EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "scenario", nextCorrelationId++);
         decoders.add(encoded.decoder());
         loop.execute(session.decodeRequest(encoded.payload()));
+    }
+
+    /** The response is not decoded, so no later one can be received. */
+    void sendOperatorRequest(OperatorRequest request) {
+        loop.execute(session.decodeRequest(OperatorProtocol.encodeRequest(request, "scenario", nextCorrelationId++)));
     }
 
     private <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
