@@ -128,7 +128,7 @@ public final class ChangeForwarder {
                 .sendClientChange(
                         request,
                         new RequestOrigin(
-                                session.getConnectionId(),
+                                session.getInitialConnectionId(),
                                 session.getInitialImageIndex(),
                                 checkOnly,
                                 Objects.hash(session.getClientAddress().getHostAddress(), session.getClientId()),

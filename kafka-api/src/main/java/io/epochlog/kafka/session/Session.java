@@ -84,6 +84,7 @@ public final class Session implements ClientSession {
 
     private boolean floodPaused;
     private long connectionId;
+    private long initialConnectionId;
     private final ClientLibrary library = new ClientLibrary();
     private long unansweredBytes;
     private long unsentBytes;
@@ -318,6 +319,14 @@ public final class Session implements ClientSession {
         return connectionId;
     }
 
+    /** Like {@link #getConnectionId}, but {@link #renewConnectionId} does not change it. */
+    long getInitialConnectionId() {
+        if (initialConnectionId == 0) {
+            initialConnectionId = getConnectionId();
+        }
+        return initialConnectionId;
+    }
+
     public ClientListener getListener() {
         return authentication.getListener();
     }
@@ -383,6 +392,13 @@ public final class Session implements ClientSession {
         if (closed || !registry.isAcceptingRequests(exchange.getClientId())) {
             registry.getProbeFilter().recordUnansweredRequest(exchange);
             explainUnavailability(exchange);
+            closeConnection();
+            return;
+        }
+        if (throttle != null && throttle.mayHaveExpired(exchange)) {
+            recordRefusal(
+                    RefusalLog.Kind.OUTDATED,
+                    "a quota may have delayed its administrative request beyond the client's timeout");
             closeConnection();
             return;
         }

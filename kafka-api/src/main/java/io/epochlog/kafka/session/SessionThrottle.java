@@ -3,8 +3,10 @@ package io.epochlog.kafka.session;
 import io.epochlog.metadata.QuotaType;
 import io.epochlog.runtime.EventLoop;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** Applies quotas to one connection, as Kafka does: a response names a pause, during which no request is read. Confined to the state thread. */
@@ -12,11 +14,34 @@ final class SessionThrottle {
     /** Bounds the time until a change of the quotas ends a pause. */
     private static final long REVIEW_INTERVAL_MS = 1_000;
 
+    /** As in Kafka. Every kind of client is subject to this quota, and none may time out because of it. */
+    private static final int MAX_REQUEST_PAUSE_MS = 1_000;
+
+    /** Below the clients' default request timeouts. */
+    private static final long MAX_REQUEST_AGE_MS = 20_000;
+
+    /** How long the transport may take to deliver the requests that waited during a pause. */
+    private static final long QUEUE_DRAIN_MS = 1_000;
+
+    /** The changes that can undo what was written after their timeout. */
+    private static final List<ApiKeys> CHANGE_APIS = List.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.CREATE_ACLS,
+            ApiKeys.DELETE_ACLS);
+
     private final Session session;
     private final QuotaMeters meters;
     private final Map<QuotaType, QuotaMeters.Quota> quotas = new EnumMap<>(QuotaType.class);
     private @Nullable Object resolvedDefinitions;
     private long resumeMs = Long.MIN_VALUE;
+    private long pauseStartMs;
+    private long longPauseEndMs = Long.MIN_VALUE / 2;
     private boolean paused;
 
     SessionThrottle(Session session, QuotaMeters meters) {
@@ -26,6 +51,15 @@ final class SessionThrottle {
 
     boolean isPaused() {
         return paused;
+    }
+
+    /**
+     * Returns whether {@code exchange} is an administrative change that may have waited in the transport beyond its timeout. Some
+     * clients send those over the connections of their producer or consumer.
+     */
+    boolean mayHaveExpired(Exchange exchange) {
+        return session.getContext().getLoop().getEventMs() - longPauseEndMs < QUEUE_DRAIN_MS
+                && CHANGE_APIS.stream().anyMatch(exchange::hasApiKey);
     }
 
     boolean hasProducerQuota() {
@@ -45,7 +79,7 @@ final class SessionThrottle {
     @Nullable
     ResponseFrame chargeExchange(Exchange exchange, @Nullable ResponseFrame response) {
         resolveQuotas();
-        int pauseMs = chargeQuota(QuotaType.REQUEST_PERCENTAGE, 1);
+        int pauseMs = Math.min(MAX_REQUEST_PAUSE_MS, chargeQuota(QuotaType.REQUEST_PERCENTAGE, 1));
         if (exchange.isProduce()) {
             pauseMs = Math.max(pauseMs, chargeQuota(QuotaType.PRODUCER_BYTE_RATE, exchange.getFrameBytes()));
         } else if (exchange.isFetch() && response != null) {
@@ -56,6 +90,7 @@ final class SessionThrottle {
         }
         resumeMs = Math.max(resumeMs, session.getContext().getLoop().getEventMs() + pauseMs);
         if (!paused) {
+            pauseStartMs = session.getContext().getLoop().getEventMs();
             reviewPause();
         }
         return response == null ? null : exchange.addThrottleTime(response, pauseMs);
@@ -72,6 +107,8 @@ final class SessionThrottle {
         paused = !session.isClosed() && resumeMs > loop.getEventMs();
         if (paused) {
             loop.scheduleMs(Math.min(REVIEW_INTERVAL_MS, resumeMs - loop.getEventMs()), this::reviewPause);
+        } else if (loop.getEventMs() - pauseStartMs > MAX_REQUEST_AGE_MS) {
+            longPauseEndMs = loop.getEventMs();
         }
         session.updateReadingPaused();
     }

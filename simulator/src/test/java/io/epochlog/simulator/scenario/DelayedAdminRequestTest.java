@@ -27,6 +27,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,24 @@ final class DelayedAdminRequestTest {
 
         scenario.checker.getDeletionChecker().recordDeletionRequest(NEW_PARTITION_ID, 5);
         assertThat(scenario.connectClient(A).deleteRecords(5)).isEqualTo("logStartOffset=5");
+    }
+
+    @Test
+    void refusedProduceRequestMakesNoOwnChangeConflict() {
+        KafkaTestClient client = scenario.connectClient(A);
+        client.sendSoftwareName("librdkafka");
+        client.sendRequest(createRetentionChange("5000"), 2);
+        scenario.runForMs(1_000);
+        MemoryRecords corruptBatch = KafkaTestClient.createBatch(1, 0, 1);
+        corruptBatch.buffer().put(corruptBatch.sizeInBytes() - 1, (byte) 1);
+        client.sendProduce(0, corruptBatch);
+        scenario.runForMs(1_000);
+
+        client.sendRequest(createRetentionChange("6000"), 2);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.getImage().findTopic(Scenario.TOPIC_ID).config().getRetentionMs())
+                .isEqualTo(6_000);
     }
 
     @Test
