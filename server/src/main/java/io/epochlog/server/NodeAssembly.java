@@ -115,7 +115,8 @@ final class NodeAssembly {
                 new TmpfsProofDirectory(
                         config.getProofDirectory(System.getenv()), config.getDataDirectory(), config.getNodeId()),
                 network,
-                new SplittableRandom(new SecureRandom().nextLong()),
+                // A controller generates a secret, which the cluster ID from the same generator must not reveal.
+                config.isBroker() ? new SplittableRandom(new SecureRandom().nextLong()) : new SecureRandom(),
                 metrics);
     }
 
