@@ -128,8 +128,8 @@ public final class ChangeForwarder {
                 .sendClientChange(
                         request,
                         new RequestOrigin(
-                                session.getInitialConnectionId(),
-                                session.getInitialImageIndex(),
+                                session.getChangeOrigin().getConnectionId(),
+                                session.getChangeOrigin().getImageIndex(),
                                 checkOnly,
                                 Objects.hash(session.getClientAddress().getHostAddress(), session.getClientId()),
                                 overridesSameClient,
@@ -157,7 +157,7 @@ public final class ChangeForwarder {
         // The admin client of kafka-python is synchronous. After a close it discards the response, and does not
         // reconnect.
         if (session.getLibrary().isKafkaPython()) {
-            session.renewInitialImageIndex();
+            session.getChangeOrigin().renewImageIndex();
         } else if (conflicting) {
             session.closeConnection();
         }

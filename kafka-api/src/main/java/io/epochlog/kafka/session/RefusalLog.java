@@ -55,6 +55,13 @@ public final class RefusalLog {
         }
     }
 
+    void recordClose(Session session, Kind kind, String reason) {
+        recordRefusal(
+                kind,
+                () -> "closing the connection from "
+                        + session.getClientAddress().getHostAddress() + ": " + reason);
+    }
+
     /** {@code message} can contain a client's text, so its control characters are replaced. */
     public void recordRefusal(Kind kind, Supplier<String> message) {
         Objects.requireNonNull(counters.get(kind)).increment();

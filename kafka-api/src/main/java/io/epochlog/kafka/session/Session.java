@@ -43,7 +43,7 @@ public final class Session implements ClientSession {
     private final FrameDecoder decoder;
     private final ClientConnection connection;
     private final Authentication authentication;
-    private long initialImageIndex;
+    private final ChangeOrigin changeOrigin;
     private final long openNanos;
     private final ConsumerState consumerState = new ConsumerState();
     private final MetadataRequestState metadataRequestState = new MetadataRequestState();
@@ -84,7 +84,6 @@ public final class Session implements ClientSession {
 
     private boolean floodPaused;
     private long connectionId;
-    private long initialConnectionId;
     private final ClientLibrary library = new ClientLibrary();
     private long unansweredBytes;
     private long unsentBytes;
@@ -134,7 +133,7 @@ public final class Session implements ClientSession {
                 Objects.requireNonNullElseGet(
                         connection.findListener(),
                         () -> ClientListener.createDefault(context.settings().security())));
-        initialImageIndex = context.controller().getImageIndexForNewConnection();
+        changeOrigin = new ChangeOrigin(this, context.controller().getImageIndexForNewConnection());
         diskReads = new DiskReadQueue(context.budget().diskReads());
         groupClient = new SessionGroupClient(this, context.getLoop());
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
@@ -213,7 +212,7 @@ public final class Session implements ClientSession {
 
     @Override
     public void recordAuthenticationFailure(String reason) {
-        recordRefusal(RefusalLog.Kind.AUTHENTICATION, reason);
+        context.refusals().recordClose(this, RefusalLog.Kind.AUTHENTICATION, reason);
     }
 
     @Override
@@ -225,14 +224,8 @@ public final class Session implements ClientSession {
         return connection.getClientAddress();
     }
 
-    /** Returns an image index that was committed before the client sent any request on this connection. */
-    public long getInitialImageIndex() {
-        return initialImageIndex;
-    }
-
-    /** For a client that sends its next request only after it has received the response to the current one. */
-    void renewInitialImageIndex() {
-        initialImageIndex = context.getImage().getIndex();
+    ChangeOrigin getChangeOrigin() {
+        return changeOrigin;
     }
 
     public Authentication getAuthentication() {
@@ -319,14 +312,6 @@ public final class Session implements ClientSession {
         return connectionId;
     }
 
-    /** Like {@link #getConnectionId}, but {@link #renewConnectionId} does not change it. */
-    long getInitialConnectionId() {
-        if (initialConnectionId == 0) {
-            initialConnectionId = getConnectionId();
-        }
-        return initialConnectionId;
-    }
-
     public ClientListener getListener() {
         return authentication.getListener();
     }
@@ -396,9 +381,7 @@ public final class Session implements ClientSession {
             return;
         }
         if (throttle != null && throttle.mayHaveExpired(exchange)) {
-            recordRefusal(
-                    RefusalLog.Kind.OUTDATED,
-                    "a quota may have delayed its administrative request beyond the client's timeout");
+            context.refusals().recordClose(this, RefusalLog.Kind.OUTDATED, "a quota delayed its change for too long");
             closeConnection();
             return;
         }
@@ -505,16 +488,8 @@ public final class Session implements ClientSession {
     }
 
     void closeForBadRequest(String reason) {
-        recordRefusal(RefusalLog.Kind.BAD_REQUEST, reason);
+        context.refusals().recordClose(this, RefusalLog.Kind.BAD_REQUEST, reason);
         closeConnection();
-    }
-
-    private void recordRefusal(RefusalLog.Kind kind, String reason) {
-        context.refusals()
-                .recordRefusal(
-                        kind,
-                        () -> "closing the connection from "
-                                + getClientAddress().getHostAddress() + ": " + reason);
     }
 
     void closeIfOutputStalled() {
