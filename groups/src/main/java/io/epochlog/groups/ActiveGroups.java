@@ -1,6 +1,5 @@
 package io.epochlog.groups;
 
-import io.epochlog.groups.offsets.TopicOffsets;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,12 +78,12 @@ final class ActiveGroups {
         return result;
     }
 
-    void recordDeletedOffsets(List<TopicOffsets> deletedTopics, boolean isLatestDeletion) {
-        for (TopicOffsets topic : deletedTopics) {
-            GroupMachine machine = machines.get(topic.getGroupId());
-            if (machine != null) {
-                machine.getDeletedOffsets().recordDeletion(topic, isLatestDeletion);
-            }
+    /** The members lose their positions, and resume at the committed offsets when they have joined again. */
+    void removeMembers(String groupId, String reason) {
+        GroupMachine machine = machines.get(groupId);
+        if (machine != null) {
+            resetGroup(machine, reason);
+            shard.releaseReplies();
         }
     }
 
@@ -125,6 +124,7 @@ final class ActiveGroups {
         machine.logMembership();
         if (machine.isIdle()) {
             stopMachine(machine);
+            shard.getSuccessorOffsets().handleEmptyGroup(machine.getGroupId());
             return true;
         }
         // Admission cannot foresee assignments, which also grow with the topics.

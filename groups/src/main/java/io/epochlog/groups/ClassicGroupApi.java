@@ -161,7 +161,6 @@ final class ClassicGroupApi {
         // A member's metadata lists its partitions, and so varies between rebalances.
         machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
         requireKnownProtocols(machine, context, request);
-        machine.getMigratingPositions().prepareJoin(request);
         boolean wasConsumerGroup = machine.findGroup() instanceof ConsumerGroup;
         CoordinatorResult<Boolean, CoordinatorRecord> result =
                 machine.getStateMachine().classicGroupJoin(context, request, reply, true);
@@ -173,10 +172,8 @@ final class ClassicGroupApi {
             machine.startRebalance(group, "the group has migrated to the classic protocol");
         }
         machine.applyResult(result);
-        machine.getRetainedPartitions().recordJoin(request.memberId());
         if (machine.findGroup() instanceof ClassicGroup group) {
             machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
-            machine.getGenerationTopicIds().recordJoin(group, request.memberId());
             if (replacedProtocols != null && request.memberId().isEmpty()) {
                 machine.recordDepartures();
                 if (reply.isDone() && reply.join().errorCode() == Errors.NONE.code()) {
@@ -262,11 +259,7 @@ final class ClassicGroupApi {
     private static HeartbeatResponseData runHeartbeat(
             GroupMachine machine, RequestContext context, HeartbeatRequestData request) {
         request.setGenerationId(machine.translateGeneration(request.generationId()));
-        HeartbeatResponseData response =
-                machine.applyResult(machine.getStateMachine().classicGroupHeartbeat(context, request));
-        return machine.getRetainedPartitions().isMemberFenced(request.memberId())
-                ? response.setErrorCode(Errors.ILLEGAL_GENERATION.code())
-                : response;
+        return machine.applyResult(machine.getStateMachine().classicGroupHeartbeat(context, request));
     }
 
     private static LeaveGroupResponseData runLeave(

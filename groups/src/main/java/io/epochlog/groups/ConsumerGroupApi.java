@@ -1,13 +1,9 @@
 package io.epochlog.groups;
 
-import io.epochlog.groups.offsets.OffsetChange;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -15,7 +11,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.RequestContext;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and serves ConsumerGroupHeartbeat, the KIP-848 protocol. Called on the state thread. */
@@ -60,33 +55,8 @@ final class ConsumerGroupApi {
 
     private static ConsumerGroupHeartbeatResponseData runHeartbeat(
             Shard shard, RequestContext context, ConsumerGroupHeartbeatRequestData request, TopicFilter filter) {
-        List<TopicMetadata> successors = new ArrayList<>();
-        ConsumerGroupHeartbeatResponseData response = shard.callGroup(request.groupId(), machine -> {
-            ConsumerGroupHeartbeatResponseData result =
-                    new ConsumerHeartbeat(machine, context, request, filter).runHeartbeat();
-            if (result.assignment() != null) {
-                successors.addAll(machine.getDeletedAssignments().pollSuccessors(result.assignment()));
-            }
-            return result;
-        });
-        successors.forEach(topic -> storeStartOffsets(shard, request.groupId(), topic));
-        return response;
-    }
-
-    /** R12: without an offset, {@code auto.offset.reset=latest} would skip the records of a recreated topic. */
-    private static void storeStartOffsets(Shard shard, String groupId, TopicMetadata topic) {
-        OffsetChange commit = new OffsetChange(groupId, topic.name(), topic.id(), new ArrayList<>(), false);
-        RecreatedTopicGuard.addStartOffsets(shard.getTopics(), shard.getOffsets(), commit);
-        if (commit.offsets().isEmpty()) {
-            return;
-        }
-        try {
-            shard.getOffsetMemory().checkCommits(List.of(commit));
-        } catch (ApiException _) {
-            // The refusal is counted and logged. Its error would be fatal in a heartbeat response.
-            return;
-        }
-        shard.getWriter().addOffsetChange(commit);
+        return shard.callGroup(
+                request.groupId(), machine -> new ConsumerHeartbeat(machine, context, request, filter).runHeartbeat());
     }
 
     /** Error messages quote request fields, and must still fit a protocol string. */

@@ -23,9 +23,6 @@ record ConsumerHeartbeat(
         GroupMachine machine, RequestContext context, ConsumerGroupHeartbeatRequestData request, TopicFilter filter) {
     ConsumerGroupHeartbeatResponseData runHeartbeat() {
         machine.getSilentMembers().recordHeartbeat(request.memberId());
-        if (request.subscribedTopicNames() != null || request.subscribedTopicRegex() != null) {
-            machine.getDeletedAssignments().removeUnsubscribedTopics();
-        }
         boolean joining = request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
         ConsumerGroupMember member = machine.findConsumerMember(request.memberId());
         if (request.memberEpoch() > 0 && !(machine.findGroup() instanceof ConsumerGroup)) {

@@ -43,11 +43,6 @@ final class GroupMachine {
     private final HeartbeatIntervals heartbeatIntervals;
     private final ClassicMembership classicMembership;
     private final AssignmentAcknowledgements acknowledgements;
-    private final GenerationTopicIds generationTopicIds = new GenerationTopicIds(this);
-    private final RetainedPartitions retainedPartitions = new RetainedPartitions();
-    private final MigratingPositions migratingPositions = new MigratingPositions(this);
-    private final DeletedOffsets deletedOffsets = new DeletedOffsets();
-    private final DeletedAssignments deletedAssignments = new DeletedAssignments(this);
     private final SilentMembers silentMembers;
     private final MembershipLog membershipLog;
     private long heapBytes;
@@ -87,9 +82,7 @@ final class GroupMachine {
                 value.setAssignmentTimestamp(0);
             }
             replayRecord(entry.getRecord());
-            migratingPositions.loadRecord(entry.getRecord());
         }
-        generationTopicIds.recordGroupType();
         if (findGroup() == null && shard.getOffsets().getGroupIds().contains(groupId)) {
             manager.replay(
                     new GroupMetadataKey().setGroup(groupId),
@@ -111,7 +104,6 @@ final class GroupMachine {
             silentMembers.resumeTimeouts(thread.getSettings().consumerSessionTimeoutMs());
         } else if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordLoad(group);
-            generationTopicIds.loadTopicIds(group, shard.getLiveRecords().findClassicGroup(groupId));
             new ClassicOwnership(this, group).checkPartitionCounts();
         }
     }
@@ -137,17 +129,12 @@ final class GroupMachine {
                     ClassicMembership.markPendingRebalance(findGroup(), record);
                     heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
                     regexes.observeRecord(record);
-                    migratingPositions.updateRecord(record);
                     if (record.value() == null && record.key() instanceof ConsumerGroupMemberMetadataKey key) {
                         handleConsumerMemberRemoval(key.memberId());
                     }
                     membershipLog.observeRecord(record, handlingTimeout);
                 }
-                shard.getWriter()
-                        .addRecords(result.records().stream()
-                                .map(generationTopicIds::addTopicIds)
-                                .toList());
-                generationTopicIds.recordGroupType();
+                shard.getWriter().addRecords(result.records());
             } catch (ApiException exception) {
                 throw new IllegalStateException("Cannot apply the records of a group operation", exception);
             }
@@ -161,8 +148,6 @@ final class GroupMachine {
     void handleTopicChanges(TopicCatalog.Delta delta) {
         manager.onMetadataUpdate(delta, getTopics());
         regexes.handleTopicChanges(delta);
-        deletedOffsets.handleTopicChanges(delta);
-        deletedAssignments.handleTopicChanges(delta);
         if (findGroup() instanceof ClassicGroup group
                 && delta.changedTopicIds().stream()
                         .anyMatch(topicId -> group.isSubscribedToTopic(
@@ -261,26 +246,6 @@ final class GroupMachine {
         return acknowledgements;
     }
 
-    GenerationTopicIds getGenerationTopicIds() {
-        return generationTopicIds;
-    }
-
-    RetainedPartitions getRetainedPartitions() {
-        return retainedPartitions;
-    }
-
-    MigratingPositions getMigratingPositions() {
-        return migratingPositions;
-    }
-
-    DeletedAssignments getDeletedAssignments() {
-        return deletedAssignments;
-    }
-
-    DeletedOffsets getDeletedOffsets() {
-        return deletedOffsets;
-    }
-
     SilentMembers getSilentMembers() {
         return silentMembers;
     }
@@ -328,10 +293,6 @@ final class GroupMachine {
                                         : 0),
                         0)
                 + regexes.getHeapBytes()
-                + retainedPartitions.getHeapBytes()
-                + deletedOffsets.getHeapBytes()
-                + deletedAssignments.getHeapBytes()
-                + migratingPositions.getHeapBytes()
                 + (findGroup() instanceof ConsumerGroup group
                         ? (long) SUBSCRIBED_TOPIC_BYTES
                                 * group.subscribedTopicNames().size()
@@ -346,7 +307,6 @@ final class GroupMachine {
 
     private void handleConsumerMemberRemoval(String memberId) {
         acknowledgements.removeMember(memberId);
-        retainedPartitions.removeMember(memberId);
         if (findGroup() instanceof ClassicGroup) {
             // Kafka's migration leaves them running, so they would expel the member after the next migration.
             KafkaInternals.cancelTimers(manager, groupId, memberId);

@@ -212,8 +212,11 @@ final class GroupThread {
 
     private void updateTopics(TopicCatalog nextTopics) {
         TopicCatalog.Delta delta = getTopics().computeDelta(nextTopics);
+        // The delta omits a topic that was both created and deleted since the previous catalog.
+        boolean hasDeletion = nextTopics.getDeletedNames().lastDeletionIndex()
+                > getTopics().getDeletedNames().lastDeletionIndex();
         topics = nextTopics;
-        if (!delta.isEmpty()) {
+        if (hasDeletion || !delta.isEmpty()) {
             List.copyOf(shards).forEach(shard -> shard.handleTopicChanges(delta));
         }
     }

@@ -1,7 +1,9 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.metadata.OffsetGaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -88,7 +90,14 @@ final class OffsetCommitApi {
             Errors unknownTopicError = usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
             for (OffsetCommitRequestPartition partition : requested.partitions()) {
-                Errors deletionError = topic == null ? unknownTopicError : findDeletionError(shard, topic, partition);
+                Errors deletionError = topic == null
+                        ? unknownTopicError
+                        : findDeletionError(
+                                shard.getTopics(),
+                                topic,
+                                partition.partitionIndex(),
+                                partition.committedOffset(),
+                                partition.committedLeaderEpoch());
                 if (deletionError != Errors.NONE) {
                     response.addPartition(
                             requested.topicId(), requested.name(), partition.partitionIndex(), deletionError);
@@ -98,7 +107,6 @@ final class OffsetCommitApi {
                 }
             }
             if (topic != null && !partitions.isEmpty()) {
-                clearPredecessorEpochs(partitions, shard.getTopics().getFirstEpoch(topic));
                 validRequest
                         .topics()
                         .add(new OffsetCommitRequestTopic()
@@ -116,37 +124,40 @@ final class OffsetCommitApi {
         return response.build().data();
     }
 
-    /** A recreated topic can have fewer partitions than its predecessor. */
-    private static Errors findDeletionError(Shard shard, TopicMetadata topic, OffsetCommitRequestPartition partition) {
-        if (partition.partitionIndex() >= topic.partitionCount()) {
+    /**
+     * R12: refuses a position in a deleted topic that has no equivalent in {@code topic}, because that has fewer partitions or
+     * reuses the offsets. Offset 0 skips no record, and clients keep the deleted topic's epoch when they truncate to it.
+     */
+    static Errors findDeletionError(
+            TopicCatalog topics, TopicMetadata topic, int partitionIndex, long offset, int leaderEpoch) {
+        if (partitionIndex >= topic.partitionCount()) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;
         }
-        return partition.partitionIndex() >= 0
-                        && isInPredecessor(partition, shard.getTopics().getFirstEpoch(topic))
+        return partitionIndex >= 0
+                        && offset > 0
+                        && leaderEpoch >= 0
+                        && leaderEpoch < topics.getFirstEpoch(topic)
+                        && topics.mayReuseOffsets(topic)
                 ? Errors.OFFSET_OUT_OF_RANGE
                 : Errors.NONE;
     }
 
     /**
-     * R12: returns whether the position is in a deleted topic of the same name. Offset 0 skips no record, and clients keep
-     * the deleted topic's epoch when they truncate to it.
+     * R12: a position in a deleted topic equals its successor's first offset, and tools compute the lag by subtraction. A consumer
+     * that resumed with a deleted topic's epoch would be sent back to the first offset.
      */
-    private static boolean isInPredecessor(OffsetCommitRequestPartition partition, int firstEpoch) {
-        return hasPredecessorEpoch(partition, firstEpoch) && partition.committedOffset() > 0;
-    }
-
-    private static boolean hasPredecessorEpoch(OffsetCommitRequestPartition partition, int firstEpoch) {
-        int epoch = partition.committedLeaderEpoch();
-        return epoch >= 0 && epoch < firstEpoch;
-    }
-
-    /** Only offset 0 is accepted with such an epoch. sarama would fetch it and repeat it in every later commit. */
-    private static void clearPredecessorEpochs(List<OffsetCommitRequestPartition> partitions, int firstEpoch) {
-        for (OffsetCommitRequestPartition partition : partitions) {
-            if (hasPredecessorEpoch(partition, firstEpoch)) {
-                partition.setCommittedLeaderEpoch(RecordBatch.NO_PARTITION_LEADER_EPOCH);
-            }
-        }
+    private static void translatePredecessorPositions(TopicCatalog topics, OffsetChange commit) {
+        TopicMetadata topic = topics.topicMetadata(commit.topicId()).orElseThrow();
+        OffsetGaps gaps = topics.getGaps(topic.name(), 0);
+        int firstEpoch = topics.getFirstEpoch(topic);
+        commit.offsets().replaceAll(entry -> {
+            long offset = entry.offset() < 0 ? entry.offset() : Math.max(entry.offset(), gaps.getFirstOffset());
+            int epoch = entry.leaderEpoch();
+            return offset > entry.offset() || (epoch >= 0 && (epoch < firstEpoch || gaps.isPredecessorEpoch(epoch)))
+                    ? new CommittedOffset(
+                            entry.partitionIndex(), offset, RecordBatch.NO_PARTITION_LEADER_EPOCH, entry.metadata())
+                    : entry;
+        });
     }
 
     private static Errors findCommitError(OffsetCommitRequestPartition partition) {
@@ -164,35 +175,25 @@ final class OffsetCommitApi {
             Shard shard, RequestContext context, OffsetCommitRequestData request) {
         // Entries that repeat a topic become one change, whose growth can then be computed.
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
-        List<OffsetChange> commits = new ArrayList<>();
-        OffsetCommitResponseData response = shard.callGroup(request.groupId(), machine -> {
-            request.setGenerationIdOrMemberEpoch(machine.translateGeneration(request.generationIdOrMemberEpoch()));
-            CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result =
-                    machine.getStateMachine().commitOffset(context, request);
-            result.records().forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-            commits.forEach(
-                    new RecreatedTopicGuard(machine, shard.getOffsets(), request.memberId(), result.response())
-                            ::checkCommit);
-            return result.response();
-        });
-        commits.removeIf(commit -> commit.offsets().isEmpty());
-        checkLimits(shard, request.groupId(), commits);
-        commits.forEach(shard::changeOffsets);
-        return response;
+        CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result =
+                shard.callGroup(request.groupId(), machine -> {
+                    request.setGenerationIdOrMemberEpoch(
+                            machine.translateGeneration(request.generationIdOrMemberEpoch()));
+                    return machine.getStateMachine().commitOffset(context, request);
+                });
+        convertWithinLimits(shard, request.groupId(), result.records()).forEach(shard::changeOffsets);
+        return result.response();
     }
 
     /** Converts Kafka's offset records, and throws if they exceed a memory limit or are below a released offset. */
     static List<OffsetChange> convertWithinLimits(Shard shard, String groupId, List<CoordinatorRecord> records) {
         List<OffsetChange> commits = new ArrayList<>();
         records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-        checkLimits(shard, groupId, commits);
-        return commits;
-    }
-
-    private static void checkLimits(Shard shard, String groupId, List<OffsetChange> commits) {
+        commits.forEach(commit -> translatePredecessorPositions(shard.getTopics(), commit));
         shard.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
         shard.getOffsetMemory().checkCommits(commits);
         commits.forEach(shard.getReleasedOffsets()::checkCommit);
+        return commits;
     }
 
     private static OffsetDeleteResponseData runDelete(

@@ -21,6 +21,9 @@ final class OffsetMemory {
 
     /** Transactional IDs stay until they need to be removed, so they must not be able to displace groups. */
     private static final int REGISTRATION_PERCENT = 30;
+
+    private static final int DELETION_MARKER_PERCENT = 10;
+
     /** The records of a group without members, with the longest ID and protocol type. */
     private static final int GROUP_RECORD_BYTES = 2_500;
 
@@ -77,6 +80,10 @@ final class OffsetMemory {
         return Math.min(
                 getShareBytes() * REGISTRATION_PERCENT / 100,
                 getShareBytes() - getUsedBytes() + tables.registrations().getHeapBytes());
+    }
+
+    long getMaxMarkerBytes() {
+        return getShareBytes() * DELETION_MARKER_PERCENT / 100;
     }
 
     long getUsedPercent() {

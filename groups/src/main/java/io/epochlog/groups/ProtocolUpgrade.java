@@ -46,7 +46,6 @@ final class ProtocolUpgrade {
         }
         Map<String, byte[]> originalAssignments = group.groupAssignment();
         try {
-            machine.getMigratingPositions().prepareUpgrade(group);
             correctAssignments();
             T response = join.get();
             machine.recordUpgrade();

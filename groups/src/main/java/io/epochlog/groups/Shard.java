@@ -3,7 +3,6 @@ package io.epochlog.groups;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
-import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Timer;
@@ -49,6 +48,7 @@ final class Shard {
     private final ShardTables tables;
     private final ShardTransactions transactions;
     private final ReleasedOffsets releasedOffsets;
+    private final SuccessorOffsets successorOffsets;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
     private @Nullable Timer expiryTimer;
@@ -78,17 +78,17 @@ final class Shard {
         this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, tables, logSizeBytes);
         this.activeGroups = new ActiveGroups(thread, this);
         this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
+        this.successorOffsets = new SuccessorOffsets(this, activeGroups, tables);
         this.transactions = new ShardTransactions(thread, this, partitionId, tables);
     }
 
     /** Starts a new session timeout for every member. */
     void start() {
+        activeGroups.startGroups();
+        successorOffsets.reviewTopics();
         // Deletion evidence: the removal of the topic ID. A topic that this image merely lacks may be newer than it.
-        List<TopicOffsets> deletedTopics = offsets.copyTopics(getTopics()::isTopicDeleted);
         offsets.removeTopics(getTopics()::isTopicDeleted);
         offsets.removeEmptyGroups();
-        activeGroups.startGroups();
-        activeGroups.recordDeletedOffsets(deletedTopics, /* isLatestDeletion= */ false);
         transactions.startTasks();
         scheduleExpiry();
         thread.addShard(this);
@@ -130,9 +130,8 @@ final class Shard {
 
     /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
     void handleTopicChanges(TopicCatalog.Delta delta) {
+        successorOffsets.reviewTopics();
         if (!delta.deletedTopicIds().isEmpty()) {
-            activeGroups.recordDeletedOffsets(
-                    offsets.copyTopics(delta.deletedTopicIds()::contains), /* isLatestDeletion= */ true);
             offsets.removeTopics(delta.deletedTopicIds()::contains);
         }
         activeGroups.handleTopicChanges(delta);
@@ -177,6 +176,10 @@ final class Shard {
 
     ReleasedOffsets getReleasedOffsets() {
         return releasedOffsets;
+    }
+
+    SuccessorOffsets getSuccessorOffsets() {
+        return successorOffsets;
     }
 
     ShardTables getTables() {

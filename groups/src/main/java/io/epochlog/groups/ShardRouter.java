@@ -73,13 +73,16 @@ final class ShardRouter {
                         .anyMatch(state -> state.replicas().contains(runtime.nodeId()))) {
             getOrStartThread();
         }
-        if (thread != null
-                && update.records().stream()
-                        .anyMatch(record -> record instanceof MetadataRecord.PutPartition put
-                                && !put.state().offsetGaps().isEmpty())) {
-            // The committed offset gauge subtracts the gaps, also while no request arrives.
+        if (thread != null && update.records().stream().anyMatch(ShardRouter::affectsIdleShards)) {
             thread.postImage();
         }
+    }
+
+    /** A session must not expire before {@link SuccessorOffsets} sees a recreation, and the committed offset gauge subtracts gaps. */
+    private static boolean affectsIdleShards(MetadataRecord record) {
+        return record instanceof MetadataRecord.PutTopic
+                || (record instanceof MetadataRecord.PutPartition put
+                        && put.state().lastForcedEpoch() >= 0);
     }
 
     void submitRequest(String groupId, PendingRequest<?> request) {

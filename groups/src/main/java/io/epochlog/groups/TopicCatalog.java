@@ -1,10 +1,12 @@
 package io.epochlog.groups;
 
+import io.epochlog.metadata.DeletedNames;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -131,15 +133,26 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? -1 : state.getFinalReplicas().getFirst();
     }
 
-    /** Returns the offset below which DeleteRecords has removed the records of a partition of this catalog. */
-    long getMinLogStartOffset(Uuid topicId, int partitionIndex) {
-        return Objects.requireNonNull(image.findPartition(new PartitionId(toUuid(topicId), partitionIndex)))
-                .minLogStartOffset();
+    /** Returns the offset below which a partition of this catalog has no records. */
+    long getStartOffset(Uuid topicId, int partitionIndex) {
+        PartitionState state =
+                Objects.requireNonNull(image.findPartition(new PartitionId(toUuid(topicId), partitionIndex)));
+        return Math.max(state.minLogStartOffset(), state.getGaps().getFirstOffset());
     }
 
-    /** Returns whether retention can have moved a log start of this catalog's topic above {@link #getMinLogStartOffset}. */
-    boolean mayHaveExpiredRecords(Uuid topicId) {
-        return Objects.requireNonNull(image.findTopic(toUuid(topicId))).config().mayHaveExpiredRecords();
+    DeletedNames getDeletedNames() {
+        return image.getDeletedNames();
+    }
+
+    /** Returns whether topics may have been deleted below feature version 4, which recorded no names. */
+    boolean mayHaveUnrecordedDeletions() {
+        return getFeatureVersion() < FeatureVersion.V4
+                || getDeletedNames().minFirstOffset() >= DeletedNames.UNRECORDED_NAME_OFFSET;
+    }
+
+    /** Returns whether a release before 0.4.0 may have created {@code topic} at offset 0 after deleting one of its name. */
+    boolean mayReuseOffsets(TopicMetadata topic) {
+        return mayHaveUnrecordedDeletions() && getGaps(topic.name(), 0).getFirstOffset() == 0;
     }
 
     OffsetGaps getGaps(String topicName, int partitionIndex) {

@@ -127,13 +127,22 @@ final class TransactionOffsetApi {
         TxnOffsetCommitRequestData validRequest = request.duplicate();
         for (TxnOffsetCommitRequestTopic requested : validRequest.topics()) {
             TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
-            Errors error = topic == null && usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            Errors unknownError =
+                    topic == null && usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             requested.partitions().removeIf(partition -> {
-                boolean unknown = !OffsetCommitApi.hasPartition(topic, partition.partitionIndex());
-                if (unknown) {
-                    response.addPartition(requested.topicId(), requested.name(), partition.partitionIndex(), error);
+                int index = partition.partitionIndex();
+                Errors error = topic == null || index < 0
+                        ? unknownError
+                        : OffsetCommitApi.findDeletionError(
+                                shard.getTopics(),
+                                topic,
+                                index,
+                                partition.committedOffset(),
+                                partition.committedLeaderEpoch());
+                if (error != Errors.NONE) {
+                    response.addPartition(requested.topicId(), requested.name(), index, error);
                 }
-                return unknown;
+                return error != Errors.NONE;
             });
             if (topic != null) {
                 requested.setTopicId(topic.id()).setName(topic.name());
@@ -141,9 +150,12 @@ final class TransactionOffsetApi {
         }
         validRequest.topics().removeIf(topic -> topic.partitions().isEmpty());
         if (!validRequest.topics().isEmpty()) {
-            CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord> result = shard.callGroup(
-                    request.groupId(),
-                    machine -> machine.getStateMachine().commitTransactionalOffset(context, validRequest));
+            CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord> result =
+                    shard.callGroup(request.groupId(), machine -> {
+                        validRequest.setGenerationIdOrMemberEpoch(
+                                machine.translateGeneration(request.generationIdOrMemberEpoch()));
+                        return machine.getStateMachine().commitTransactionalOffset(context, validRequest);
+                    });
             List<OffsetChange> commits =
                     OffsetCommitApi.convertWithinLimits(shard, request.groupId(), result.records());
             shard.getOffsetMemory()

@@ -8,6 +8,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -114,6 +115,30 @@ final class CoordinatorFixture {
     void deleteTopic(String name) {
         applyRecords(
                 List.of(new MetadataRecord.RemoveTopic(image.findTopic(name).id())));
+    }
+
+    /** Deletes a topic as a controller does from feature version 4. */
+    void deleteTopicAndRecordName(String name, long endOffset) {
+        applyRecords(List.of(
+                new MetadataRecord.SetFeatureVersion(FeatureVersion.V4),
+                new MetadataRecord.PutDeletedName(name, endOffset, image.getIndex() + 1),
+                new MetadataRecord.RemoveTopic(image.findTopic(name).id())));
+    }
+
+    /** Creates a topic as a controller does after a deletion. Before release 0.4.0, {@code firstOffset} was 0. */
+    void createSuccessor(String name, int partitionCount, int firstEpoch, long firstOffset, TopicConfig config) {
+        UUID topicId = new UUID(5, image.getIndex());
+        List<OffsetGap> gaps =
+                firstOffset == 0 ? List.of() : List.of(OffsetGap.createInitialGap(firstEpoch, firstOffset));
+        List<MetadataRecord> records =
+                new ArrayList<>(List.of(new MetadataRecord.PutTopic(topicId, name, config, firstEpoch)));
+        for (int index = 0; index < partitionCount; index++) {
+            records.add(new MetadataRecord.PutPartition(
+                    new PartitionId(topicId, index),
+                    new PartitionState(
+                            List.of(1), List.of(), BROKER, firstEpoch, 0, List.of(BROKER), null, -1, -1, 0, gaps)));
+        }
+        applyRecords(records);
     }
 
     static PartitionState createPartition(BrokerIncarnation leader) {

@@ -2,11 +2,9 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.groups.KnownGroupIssuesTest.PromiseViolation;
-import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.TopicConfig;
 import java.util.List;
-import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -15,70 +13,135 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members that lose positions without a stored offset because of a topic's recreation. */
 class DiscardedPositionTest {
     private static final int FIRST_EPOCH = 8;
-    private static final UUID NEW_TOPIC_ID = new UUID(5, 5);
+    private static final long FIRST_OFFSET = 700;
 
     private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
     private final Uuid oldTopicId = fixture.createTopic("events", 1);
     private final OffsetClient client = new OffsetClient(fixture, "billing", "events", oldTopicId);
     private final OffsetClient otherClient =
             new OffsetClient(fixture, "billing", "payments", fixture.createTopic("payments", 1));
+    private final ClassicMember member = new ClassicMember(fixture, 5);
+
+    /** A refusal would make the member discard its positions, and {@code auto.offset.reset} would apply to those without an offset. */
+    @ParameterizedTest
+    @CsvSource({"range, -1", "range, 8", "cooperative-sticky, -1", "cooperative-sticky, 8"})
+    void keepsPositionsOfMemberThatCommitsPositionInDeletedTopic(String assignorName, int leaderEpoch) {
+        assertThat(commitAfterRecreation(assignorName, leaderEpoch)).isEqualTo(Errors.NONE);
+
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
+    }
 
     @ParameterizedTest
-    @CsvSource({"range, false", "range, true", "cooperative-sticky, false", "cooperative-sticky, true"})
-    void refusesFirstCommitWithNewEpochOnlyIfOtherTopicHasOffsets(String assignorName, boolean hasOtherOffset) {
-        if (hasOtherOffset) {
-            assertThat(fixture.awaitResponse(otherClient.sendCommit(otherClient.createCommit(1, 0), 9)))
-                    .isEqualTo(Errors.NONE);
-        }
-
-        assertThat(commitAfterRecreation(assignorName, FIRST_EPOCH) != Errors.NONE)
-                .isEqualTo(hasOtherOffset);
-        assertThat(client.fetchOffsets(0)).containsExactly(hasOtherOffset ? 0L : 500L);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void keepsPositionInOtherTopicAfterRefusal() {
-        if (commitAfterRecreation("cooperative-sticky", -1) == Errors.ILLEGAL_GENERATION) {
-            assertOffsetIsStored(otherClient);
-        }
-    }
-
-    @Test
-    void storesStartOffsetWhenKip848MemberGetsRecreatedTopic() {
-        reassignRecreatedTopic(() -> {});
+    @ValueSource(booleans = {false, true})
+    void storesFirstOffsetForKip848MemberThatGetsRecreatedTopic(boolean coordinatorFails) {
+        reassignRecreatedTopic(coordinatorFails ? fixture::failOver : () -> {});
         fixture.failOver();
 
-        assertOffsetIsStored(client);
-        assertThat(client.fetchOffsets(0)).containsExactly(0L);
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
         assertThat(otherClient.fetchOffsets(0)).containsExactly(-1L);
     }
 
-    @Test
-    void storesNoStartOffsetAfterGroupWasEmpty() {
-        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"));
-        recreateTopic();
-        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first").setMemberEpoch(-1));
-        fixture.simulation.runForMs(2_000);
+    /** A regular expression resolves to no deleted topic, so only the marker shows the subscription after the second load. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesFirstOffsetIfNoCoordinatorRanAtDeletion(boolean usesRegex) {
+        ConsumerGroupHeartbeatRequestData join = CoordinatorFixture.createJoin("billing", "first");
+        if (usesRegex) {
+            join.setSubscribedTopicNames(List.of()).setSubscribedTopicRegex("ev.*");
+        }
+        fixture.callHeartbeat(join);
+        fixture.simulation.runForMs(1_000);
+        fixture.leader.endLeadership();
+        deleteTopic();
+        fixture.restartBroker();
+        assertThat(fixture.getHeartbeatError(join)).isEqualTo(Errors.NONE);
+        fixture.simulation.runForMs(1_000);
+        fixture.leader.endLeadership();
+        createSuccessor();
+        fixture.restartBroker();
 
-        assertThat(fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "second"))
-                        .assignment()
-                        .topicPartitions())
-                .hasSize(1);
-        assertThat(client.fetchOffsets(0)).containsExactly(-1L);
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void storesStartOffsetOfRecreatedTopicAfterFailover() {
-        reassignRecreatedTopic(fixture::failOver);
+    void storesFirstOffsetForMemberThatSawDeletionBeforeCoordinator() {
+        client.commitOffset(5, 0);
+        member.topicNames = List.of("payments");
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic();
 
-        assertOffsetIsStored(client);
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
+    }
+
+    @Test
+    void keepsFirstOffsetOfMemberWhoseSessionExpiresAfterRecreation() {
+        fixture.awaitResponse(member.joinAndSync());
+        recreateTopic();
+        fixture.simulation.runForMs(2L * member.sessionTimeoutMs);
+
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
+    }
+
+    @Test
+    void storesNoFirstOffsetAfterGroupWasEmpty() {
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"));
+        deleteTopic();
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first").setMemberEpoch(-1));
+        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "second"));
+        fixture.failOver();
+        createSuccessor();
+
+        assertThat(client.fetchOffsets(0)).containsExactly(-1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesNoFirstOffsetForGroupThatStartedAfterDeletion(boolean startsAfterCreation) {
+        client.commitOffset(5, 0);
+        deleteTopic();
+        if (!startsAfterCreation) {
+            fixture.awaitResponse(member.joinAndSync());
+        }
+        createSuccessor();
+        fixture.awaitResponse(member.joinAndSync());
+        fixture.deleteTopicAndRecordName("payments", 0);
+        fixture.restartBroker();
+
+        assertThat(client.fetchOffsets(0)).containsExactly(-1L);
+    }
+
+    /** R15. */
+    @Test
+    void dropsOldestMarkersAboveTheirShareOfMemory() {
+        CoordinatorFixture smallFixture = CoordinatorFixture.startCoordinator(
+                1,
+                new GroupSettings(
+                        1, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 200_000, 200_000));
+        List<String> names =
+                IntStream.range(0, 100).mapToObj(index -> "topic-" + index).toList();
+        names.forEach(name -> smallFixture.createTopic(name, 1));
+        smallFixture.callHeartbeat(
+                CoordinatorFixture.createJoin("billing", "first").setSubscribedTopicNames(names));
+        for (String name : names) {
+            smallFixture.deleteTopicAndRecordName(name, FIRST_OFFSET);
+            smallFixture.listGroups();
+        }
+        for (String name : List.of(names.getFirst(), names.getLast())) {
+            smallFixture.createSuccessor(name, 1, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        }
+
+        assertThat(new OffsetClient(smallFixture, "billing", "", Uuid.ZERO_UUID)
+                        .fetchGroup(9)
+                        .topics())
+                .extracting(topic -> topic.name())
+                .containsExactly(names.getLast());
     }
 
     private void reassignRecreatedTopic(Runnable afterRecreation) {
@@ -102,14 +165,7 @@ class DiscardedPositionTest {
         assertThat(request.topicPartitions().getFirst().topicId()).isNotEqualTo(oldTopicId);
     }
 
-    private static void assertOffsetIsStored(OffsetClient topicClient) {
-        if (topicClient.fetchOffsets(0).getFirst() < 0) {
-            throw new PromiseViolation("partition=0 has no offset, so auto.offset.reset=latest skips its records");
-        }
-    }
-
     private Errors commitAfterRecreation(String assignorName, int leaderEpoch) {
-        ClassicMember member = new ClassicMember(fixture, 5);
         member.topicNames = List.of("events", "payments");
         member.syncProtocolName = assignorName;
         member.protocolNames = List.of(assignorName);
@@ -123,9 +179,15 @@ class DiscardedPositionTest {
     }
 
     private void recreateTopic() {
-        fixture.deleteTopic("events");
-        fixture.applyRecords(
-                List.of(new MetadataRecord.PutTopic(NEW_TOPIC_ID, "events", TopicConfig.DEFAULTS, FIRST_EPOCH)));
-        fixture.applyRecords(CoordinatorFixture.describeTopic(NEW_TOPIC_ID, "events", 1));
+        deleteTopic();
+        createSuccessor();
+    }
+
+    private void deleteTopic() {
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+    }
+
+    private void createSuccessor() {
+        fixture.createSuccessor("events", 1, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
     }
 }

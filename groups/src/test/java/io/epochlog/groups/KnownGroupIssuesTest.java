@@ -46,20 +46,6 @@ class KnownGroupIssuesTest {
 
     @Test
     @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void refusesPositionWithoutEpochInDeletedTopic() {
-        OffsetCommitRequestData commit = client.createCommit(100, 0);
-        fixture.deleteTopic("events");
-        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "events", TopicConfig.DEFAULTS, 8)));
-        fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "events", 2));
-
-        // Version 5 has neither leader epochs nor topic IDs.
-        fixture.awaitResponse(client.sendCommit(commit, 5));
-
-        assertPromise(client.fetchOffsets().isEmpty(), "the recreated topic has inherited offset=100");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void appliesNothingOfCommitThatFailsForDeletedTopic() {
         OffsetCommitRequestData commit = client.createCommit(9, 0);
         commit.setTopics(List.of(
@@ -88,7 +74,7 @@ class KnownGroupIssuesTest {
     /** Go clients send epoch 0 where the application sets none. Only sarama never sends a real one. */
     @Test
     @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void acceptsEpochZeroForTopicCreatedAfterUnrelatedDeletion() {
+    void acceptsEpochZeroForTopicThatEarlierReleaseCreatedAfterUnrelatedDeletion() {
         fixture.deleteTopic("events");
         fixture.applyRecords(List.of(new MetadataRecord.PutTopic(new UUID(5, 5), "later", TopicConfig.DEFAULTS, 1)));
         fixture.applyRecords(CoordinatorFixture.describeTopic(new UUID(5, 5), "later", 1));

@@ -2,29 +2,31 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.groups.KnownGroupIssuesTest.PromiseViolation;
-import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.TopicConfig;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Commits of members whose assignment precedes the recreation of their topic. */
+/**
+ * R12: no group resumes above the first offset of a recreated topic, or without an offset, unless it has read the records below.
+ * The deleted topic ends at {@link #FIRST_OFFSET}.
+ */
 class RecreatedTopicTest {
     private static final int NO_EPOCH = -1;
     private static final int FIRST_EPOCH = 8;
+    private static final long FIRST_OFFSET = 500;
     private static final TopicConfig RETENTION_CONFIG = new TopicConfig(Map.of("retention.bytes", "1"));
 
     private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
@@ -32,143 +34,100 @@ class RecreatedTopicTest {
             new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 2));
     private final ClassicMember member = new ClassicMember(fixture, 5);
 
+    /** The ways in which a classic member keeps its position through a recreation. */
+    enum History {
+        EAGER,
+        COOPERATIVE,
+        STREAMS,
+        RETENTION_LIMIT,
+        REBALANCE_WITH_CUSTOM_ASSIGNOR,
+        TWO_REBALANCES,
+        REBALANCE_WITH_OTHER_PARTITION,
+        REBALANCE_WHILE_TOPIC_IS_ABSENT,
+        UNSUBSCRIBED_WHILE_TOPIC_IS_ABSENT,
+        COMMIT_WITH_EPOCH,
+        COMMIT_WITHOUT_EPOCH,
+        COMPACTION_WHILE_TOPIC_IS_ABSENT,
+        COMPACTION_AFTER_CREATION,
+        TWO_RECREATIONS,
+        EAGER_MIGRATION_TO_KIP848,
+        MIGRATION_TO_KIP848,
+        REBALANCE_AND_MIGRATION_TO_KIP848,
+        IN_KIP848_GROUP,
+        REJOIN_AND_MIGRATION_TO_CLASSIC,
+        MIGRATION_TO_CLASSIC,
+        MIGRATION_WITH_SECOND_OWNER,
+        MIGRATION_AND_REBALANCE_WITH_SECOND_OWNER,
+        STATIC_MEMBER_MISSES_REBALANCE,
+        STATIC_MEMBER_MISSES_TWO_REBALANCES
+    }
+
+    static Stream<Arguments> listHistories() {
+        return Arrays.stream(History.values())
+                .flatMap(history -> Stream.of(Arguments.of(history, false), Arguments.of(history, true)));
+    }
+
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restartsClassicGroupAtOffsetZero(boolean coordinatorRestarts) {
-        fixture.awaitResponse(member.joinAndSync());
-        recreateTopic(FIRST_EPOCH);
+    @MethodSource("listHistories")
+    void classicMemberResumesAtFirstOffset(History history, boolean coordinatorRestarts) {
+        runHistory(history);
         if (coordinatorRestarts) {
             fixture.restartBroker();
         }
 
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-        assertThat(commitAsMember(101, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-
-        fixture.awaitResponse(member.joinAndSync());
-        fixture.failOver();
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).containsExactly(5L, 0L);
+        assertNoRecordIsSkipped(member.memberId, member.generationId);
+        assertThat(member.sendHeartbeat()).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
     }
 
-    @Test
-    void endsGenerationOfCooperativeMember() {
-        member.syncProtocolName = "cooperative-sticky";
-        member.protocolNames = List.of(member.syncProtocolName);
-        fixture.awaitResponse(member.joinAndSync());
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-    }
-
-    /** A cooperative member keeps the positions of the partitions that its JoinGroup reports as owned. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesPositionOfCooperativeMemberThatRebalancedAfterRecreation(boolean coordinatorRestarts) {
-        joinCooperatively();
-        recreateTopic(FIRST_EPOCH);
-        for (int rebalanceCount = 0; rebalanceCount < 2; rebalanceCount++) {
-            joinCooperatively(0);
-            if (coordinatorRestarts) {
-                fixture.restartBroker();
-            }
-        }
-
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-
-        joinCooperatively();
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-        joinCooperatively(0);
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void refusesPositionOfCooperativeMemberThatRebalancedWhileTopicWasAbsent() {
-        joinCooperatively();
-        fixture.deleteTopic("events");
-        joinCooperatively(0);
-        fixture.createTopic("events", 2);
-
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
-    }
-
-    @Test
-    void acceptsPositionInReassignedPartitionWhileAnotherIsRetained() {
-        joinCooperatively();
-        recreateTopic(FIRST_EPOCH);
-        joinCooperatively(1);
-
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void acceptsRetainedPositionWithEpochOfNewTopic() {
-        joinCooperatively();
-        assertThat(commitAsMember(100, 0)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-        joinCooperatively(0);
-
-        assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void refusesPositionWithEpochIfTopicHasNoFirstEpoch() {
-        fixture.awaitResponse(member.joinAndSync());
-        recreateTopic(0);
-
-        assertThat(commitAsMember(100, 3)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-    }
-
-    @Test
-    void keepsPositionOfMemberThatHasCommittedEpochOfNewTopic() {
-        fixture.awaitResponse(member.joinAndSync());
-        assertThat(commitAsMember(100, 0)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(commitAsMember(6, NO_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).containsExactly(6L);
-    }
-
-    @Test
-    void acceptsPositionInTopicThatCoordinatorLearnsOfAfterAssignment() {
-        fixture.deleteTopic("events");
-        fixture.awaitResponse(member.joinAndSync());
-        fixture.createTopic("events", 2);
-
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void storesNothingForUnknownMember() {
-        fixture.awaitResponse(member.joinAndSync());
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitOffset("unknown", member.generationId, 100, NO_EPOCH)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).isEmpty();
-    }
-
-    @Test
-    void refusesPositionOfKip848MemberThatOwnsDeletedTopic() {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void kip848MemberResumesAtFirstOffset(boolean hasCommitted, boolean hasRetention) {
         int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
                 .memberEpoch();
-        assertThat(commitOffset("first", memberEpoch, 99, NO_EPOCH)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
+        if (hasCommitted) {
+            assertThat(commitOffset("first", memberEpoch, 99, NO_EPOCH)).isEqualTo(Errors.NONE);
+        }
+        recreateTopic(hasRetention ? RETENTION_CONFIG : TopicConfig.DEFAULTS);
 
-        assertThat(commitOffset("first", memberEpoch, 100, NO_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(client.fetchOffsets()).isEmpty();
+        assertNoRecordIsSkipped("first", memberEpoch);
+    }
+
+    /** Version 5 has neither leader epochs nor topic IDs. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 9})
+    void raisesPositionOfConsumerOutsideGroupToFirstOffset(int version) {
+        recreateTopic();
+
+        assertThat(fixture.awaitResponse(client.sendCommit(client.createCommit(100, 0), version)))
+                .isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(FIRST_OFFSET);
+    }
+
+    /** Go clients send epoch 0 where the application sets none. */
+    @ParameterizedTest
+    @CsvSource({"events, 500", "later, 0"})
+    void storesEpochZeroAsNoEpoch(String topicName, long firstOffset) {
+        deleteTopic();
+        fixture.createSuccessor(topicName, 1, FIRST_EPOCH, firstOffset, TopicConfig.DEFAULTS);
+        OffsetClient admin = new OffsetClient(fixture, "billing", topicName, Uuid.ZERO_UUID);
+
+        assertThat(admin.commitOffsetWithEpoch(firstOffset + 5, 0)).isEqualTo(Errors.NONE);
+        assertStoredPosition(admin, firstOffset + 5, NO_EPOCH);
+    }
+
+    @Test
+    void storesNoCommitOfUnknownMember() {
+        runHistory(History.EAGER);
+
+        assertThat(commitOffset("unknown", member.generationId, FIRST_OFFSET + 100, NO_EPOCH))
+                .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+        assertThat(client.fetchOffsets()).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
     }
 
     @Test
     void refusesWholeCommitWithNegativeIndexAndPredecessorEpoch() {
-        recreateTopic(FIRST_EPOCH);
+        recreateTopic();
         OffsetCommitRequestData request = client.createCommit(5, 0, -1);
         request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(FIRST_EPOCH);
 
@@ -178,107 +137,10 @@ class RecreatedTopicTest {
     }
 
     @Test
-    void replacesNegativeOffsetWithZero() {
-        fixture.awaitResponse(member.joinAndSync());
-        recreateTopic(FIRST_EPOCH);
+    void acceptsPositionOfNewOwnerWhileStaticMemberMissesRebalance() {
+        ClassicMember leader = recreateTopicAndRebalanceWithoutStaticMember(1);
 
-        assertThat(commitAsMember(-1, NO_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(commitAsMember(114, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-    }
-
-    /** Kafka Streams shuts down if its commit gets REBALANCE_IN_PROGRESS. */
-    @Test
-    void endsGenerationOfStreamsMember() {
-        joinWithAssignor("stream");
-        recreateTopic(FIRST_EPOCH);
-
-        assertRefusalUntilPartitionIsReleased();
-    }
-
-    @Test
-    void refusesPositionThatMemberRetainsWithCustomAssignor() {
-        joinWithAssignor("custom");
-        recreateTopic(FIRST_EPOCH);
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-        joinWithAssignor("custom", 0);
-
-        assertRefusalUntilPartitionIsReleased();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void refusesPositionRetainedThroughMigrationToKip848(boolean rebalancesFirst, boolean coordinatorRestarts) {
-        joinCooperatively();
-        recreateTopic(FIRST_EPOCH);
-        if (rebalancesFirst) {
-            joinCooperatively(0);
-        }
-        addKip848Member();
-        if (coordinatorRestarts) {
-            fixture.restartBroker();
-        }
-        joinCooperatively(0);
-
-        assertRefusalUntilPartitionIsReleased();
-    }
-
-    @Test
-    void refusesPositionOfEagerMemberAfterMigrationToKip848() {
-        joinWithAssignor("range");
-        recreateTopic(FIRST_EPOCH);
-        addKip848Member();
-
-        assertRefusalUntilPartitionIsReleased();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void refusesPositionThatClassicMemberRetainsInKip848Group(boolean migratesToClassic, boolean coordinatorRestarts) {
-        joinCooperatively();
-        addKip848Member();
-        recreateTopic(FIRST_EPOCH);
-        fixture.simulation.runForMs(1_000);
-        joinCooperatively(0);
-        if (migratesToClassic) {
-            removeKip848Member();
-            joinCooperatively(0);
-        }
-        if (coordinatorRestarts) {
-            fixture.restartBroker();
-        }
-
-        assertRefusalUntilPartitionIsReleased();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesPositionRetainedThroughMigrationToClassic(boolean coordinatorRestarts) {
-        addKip848Member();
-        fixture.simulation.runForMs(1_000);
-        joinCooperatively();
-        recreateTopic(FIRST_EPOCH);
-        if (coordinatorRestarts) {
-            fixture.restartBroker();
-        }
-        removeKip848Member();
-        joinCooperatively(0);
-
-        assertRefusalUntilPartitionIsReleased();
-    }
-
-    @Test
-    void acceptsPositionInNewTopicAfterMigrationBackToClassic() {
-        joinCooperatively();
-        addKip848Member();
-        recreateTopic(FIRST_EPOCH);
-        fixture.simulation.runForMs(1_000);
-        joinCooperatively();
-        joinCooperatively(0);
-        removeKip848Member();
-        joinCooperatively(0);
-
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
+        assertNoRecordIsSkipped(leader.memberId, leader.generationId);
     }
 
     @ParameterizedTest
@@ -286,257 +148,138 @@ class RecreatedTopicTest {
     void acceptsPositionAfterMigrationWhileAnotherMemberOwnsUnrelatedDeletedTopic(
             boolean rebalancesFirst, boolean coordinatorRestarts) {
         fixture.createTopic("retired", 2);
-        addKip848Member();
-        fixture.simulation.runForMs(1_000);
-        joinCooperatively();
+        joinKip848Group();
         ClassicMember secondMember = addCooperativeMember("events", "retired");
         assertThat(secondMember.ownedPartitions)
                 .extracting(TopicPartition::topic)
                 .containsOnly("retired");
-        fixture.deleteTopic("retired");
+        fixture.deleteTopicAndRecordName("retired", FIRST_OFFSET);
         migrateToClassic(secondMember, rebalancesFirst, coordinatorRestarts);
 
         assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
         assertThat(client.fetchOffsets()).containsExactly(100L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void refusesPositionAfterMigrationWhileAnotherMemberOwnsRecreatedTopic(
-            boolean rebalancesFirst, boolean coordinatorRestarts) {
+    /** The first check covers a member that rejoins before it commits, as KafkaJS does. */
+    private void assertNoRecordIsSkipped(String memberId, int generationId) {
+        assertThat(client.fetchOffsets()).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+        for (int leaderEpoch : List.of(NO_EPOCH, 0, FIRST_EPOCH - 1, FIRST_EPOCH)) {
+            assertThat(commitOffset(memberId, generationId, 100, leaderEpoch)).isEqualTo(Errors.NONE);
+            assertStoredPosition(client, FIRST_OFFSET, NO_EPOCH);
+        }
+        for (int leaderEpoch : List.of(NO_EPOCH, FIRST_EPOCH)) {
+            assertThat(commitOffset(memberId, generationId, FIRST_OFFSET + 5, leaderEpoch))
+                    .isEqualTo(Errors.NONE);
+            assertStoredPosition(client, FIRST_OFFSET + 5, leaderEpoch);
+        }
+        fixture.failOver();
+        assertThat(client.fetchOffsets()).containsExactly(FIRST_OFFSET + 5, FIRST_OFFSET);
+    }
+
+    private static void assertStoredPosition(OffsetClient topicClient, long expectedOffset, int expectedEpoch) {
+        var partition =
+                topicClient.fetchGroup(9, 0).topics().getFirst().partitions().getFirst();
+        assertThat(partition.committedOffset()).isEqualTo(expectedOffset);
+        assertThat(partition.committedLeaderEpoch()).isEqualTo(expectedEpoch);
+    }
+
+    private void runHistory(History history) {
+        if (history == History.STATIC_MEMBER_MISSES_REBALANCE
+                || history == History.STATIC_MEMBER_MISSES_TWO_REBALANCES) {
+            rejoinWithLeader(
+                    recreateTopicAndRebalanceWithoutStaticMember(
+                            history == History.STATIC_MEMBER_MISSES_REBALANCE ? 1 : 2),
+                    List.of(new TopicPartition("events", 0)));
+            return;
+        }
+        runBeforeDeletion(history);
+        deleteTopic();
+        switch (history) {
+            case REBALANCE_WHILE_TOPIC_IS_ABSENT -> joinCooperatively(0);
+            case COMPACTION_WHILE_TOPIC_IS_ABSENT -> {
+                compactOffsetsLog();
+                fixture.failOver();
+            }
+            case UNSUBSCRIBED_WHILE_TOPIC_IS_ABSENT -> {
+                member.topicNames = List.of();
+                joinCooperatively();
+                fixture.failOver();
+            }
+            default -> {}
+        }
+        fixture.createSuccessor(
+                "events",
+                2,
+                FIRST_EPOCH,
+                FIRST_OFFSET,
+                history == History.RETENTION_LIMIT ? RETENTION_CONFIG : TopicConfig.DEFAULTS);
+        runAfterCreation(history);
+    }
+
+    private void runBeforeDeletion(History history) {
+        switch (history) {
+            case EAGER, EAGER_MIGRATION_TO_KIP848, RETENTION_LIMIT -> joinWithAssignor("range");
+            case STREAMS -> joinWithAssignor("stream");
+            case REBALANCE_WITH_CUSTOM_ASSIGNOR -> joinWithAssignor("custom");
+            case COMMIT_WITH_EPOCH, COMMIT_WITHOUT_EPOCH, COMPACTION_AFTER_CREATION, TWO_RECREATIONS -> {
+                joinWithAssignor("range");
+                assertThat(commitAsMember(50, history == History.COMMIT_WITH_EPOCH ? 0 : NO_EPOCH))
+                        .isEqualTo(Errors.NONE);
+                if (history == History.TWO_RECREATIONS) {
+                    fixture.deleteTopicAndRecordName("events", 60);
+                    fixture.createSuccessor("events", 2, FIRST_EPOCH - 1, 60, TopicConfig.DEFAULTS);
+                    joinWithAssignor("range");
+                }
+            }
+            case IN_KIP848_GROUP, REJOIN_AND_MIGRATION_TO_CLASSIC -> {
+                joinCooperatively();
+                addKip848Member();
+            }
+            case MIGRATION_TO_CLASSIC, MIGRATION_WITH_SECOND_OWNER, MIGRATION_AND_REBALANCE_WITH_SECOND_OWNER ->
+                joinKip848Group();
+            default -> joinCooperatively();
+        }
+    }
+
+    private void runAfterCreation(History history) {
+        switch (history) {
+            case REBALANCE_WITH_CUSTOM_ASSIGNOR -> joinWithAssignor("custom", 0);
+            case TWO_REBALANCES -> {
+                joinCooperatively(0);
+                fixture.restartBroker();
+                joinCooperatively(0);
+            }
+            case REBALANCE_WITH_OTHER_PARTITION -> joinCooperatively(1);
+            case COMPACTION_AFTER_CREATION -> compactOffsetsLog();
+            case EAGER_MIGRATION_TO_KIP848 -> addKip848Member();
+            case MIGRATION_TO_KIP848, REBALANCE_AND_MIGRATION_TO_KIP848 -> {
+                if (history == History.REBALANCE_AND_MIGRATION_TO_KIP848) {
+                    joinCooperatively(0);
+                }
+                addKip848Member();
+                joinCooperatively(0);
+            }
+            case IN_KIP848_GROUP, REJOIN_AND_MIGRATION_TO_CLASSIC -> {
+                fixture.simulation.runForMs(1_000);
+                joinCooperatively(0);
+                if (history == History.REJOIN_AND_MIGRATION_TO_CLASSIC) {
+                    runAfterCreation(History.MIGRATION_TO_CLASSIC);
+                }
+            }
+            case MIGRATION_TO_CLASSIC -> {
+                removeKip848Member();
+                joinCooperatively(0);
+            }
+            case MIGRATION_WITH_SECOND_OWNER, MIGRATION_AND_REBALANCE_WITH_SECOND_OWNER ->
+                migrateToClassic(addCooperativeMember("events"), history != History.MIGRATION_WITH_SECOND_OWNER, false);
+            default -> {}
+        }
+    }
+
+    private void joinKip848Group() {
         addKip848Member();
         fixture.simulation.runForMs(1_000);
         joinCooperatively();
-        recreateTopic(FIRST_EPOCH);
-        ClassicMember secondMember = addCooperativeMember("events");
-        assertThat(secondMember.ownedPartitions).isNotEmpty();
-        migrateToClassic(secondMember, rebalancesFirst, coordinatorRestarts);
-
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-    }
-
-    /** The client cannot validate offset 100, so it reads the new topic from there, and takes the epoch of those records. */
-    @ParameterizedTest
-    @CsvSource({"range, REBALANCE_IN_PROGRESS", "cooperative-sticky, ILLEGAL_GENERATION"})
-    void refusesNewEpochAfterOffsetWithoutEpochInDeletedTopic(String assignorName, Errors expectedError) {
-        assertThat(client.commitOffsetWithEpoch(100, NO_EPOCH)).isEqualTo(Errors.NONE);
-        joinWithAssignor(assignorName);
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(expectedError);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-
-        joinWithAssignor(assignorName);
-        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void refusesNewEpochOfKip848MemberAfterOffsetWithoutEpochInDeletedTopic() {
-        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
-                .memberEpoch();
-        assertThat(commitOffset("first", memberEpoch, 100, NO_EPOCH)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitOffset("first", memberEpoch, 200, FIRST_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"100, 0", "0, -1"})
-    void acceptsNewEpochAfterOffsetThatCannotSkipRecords(long offset, int leaderEpoch) {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(offset, leaderEpoch)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    /** The member has started at the deleted topic's end, offset 100, without a commit. */
-    @ParameterizedTest
-    @ValueSource(strings = {"range", "cooperative-sticky"})
-    void refusesNewEpochAfterUncommittedPositionWithoutEpoch(String assignorName) {
-        joinWithAssignor(assignorName);
-        recreateTopic(FIRST_EPOCH);
-
-        assertNewEpochIsRefused();
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-
-        joinWithAssignor(assignorName);
-        assertThat(commitAsMember(200, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void refusesNewEpochOfKip848MemberAfterUncommittedPosition() {
-        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
-                .memberEpoch();
-        recreateTopic(FIRST_EPOCH);
-
-        assertThat(commitOffset("first", memberEpoch, 200, FIRST_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-    }
-
-    /** The offset in the first topic is no evidence of the member's position in the second. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesNewEpochAfterUncommittedPositionInSecondDeletedTopic(boolean coordinatorRestarts) {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(50, 0)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH - 1);
-        joinWithAssignor("range");
-        recreateTopic(FIRST_EPOCH);
-        if (coordinatorRestarts) {
-            fixture.restartBroker();
-        }
-
-        assertNewEpochIsRefused();
-    }
-
-    /** The member has sought to offset 100 after its commit. */
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void refusesNewEpochAfterUncommittedSeek() {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(50, 0)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-
-        assertNewEpochIsRefused();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"range, -1", "range, 8", "cooperative-sticky, -1", "cooperative-sticky, 8"})
-    void storesLogStartOffsetAfterRecordDeletion(String assignorName, int leaderEpoch) {
-        joinWithAssignor(assignorName);
-        recreateTopic(FIRST_EPOCH);
-        deleteRecords(10);
-
-        assertThat(commitAsMember(500, leaderEpoch)).isNotEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).containsExactly(10L, 0L);
-    }
-
-    @Test
-    void storesLogStartOffsetForKip848MemberAfterRecordDeletion() {
-        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
-                .memberEpoch();
-        recreateTopic(FIRST_EPOCH);
-        deleteRecords(10);
-
-        assertThat(commitOffset("first", memberEpoch, 500, FIRST_EPOCH)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-        assertThat(client.fetchOffsets()).containsExactly(10L, 0L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"range", "cooperative-sticky"})
-    void acceptsFirstCommitWithNewEpochInTopicWithRetention(String assignorName) {
-        joinWithAssignor(assignorName);
-        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
-
-        assertThat(commitAsMember(500, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).containsExactly(500L);
-    }
-
-    @Test
-    void acceptsFirstCommitOfKip848MemberInTopicWithRetention() {
-        int memberEpoch = fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
-                .memberEpoch();
-        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
-
-        assertThat(commitOffset("first", memberEpoch, 500, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).containsExactly(500L);
-    }
-
-    @Test
-    void refusesNewEpochAfterOffsetWithoutEpochInTopicWithRetention() {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
-
-        assertNewEpochIsRefused();
-    }
-
-    /** The member has started at the deleted topic's end, offset 100, without a commit. */
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void refusesNewEpochAfterUncommittedPositionInTopicWithRetention() {
-        joinWithAssignor("range");
-        recreateTopic(FIRST_EPOCH, RETENTION_CONFIG);
-
-        assertNewEpochIsRefused();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void resumesAtLogStartOffsetThatIsUnknownAtRefusal() {
-        joinWithAssignor("range");
-        recreateTopic(FIRST_EPOCH);
-        assertThat(commitAsMember(500, NO_EPOCH)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-        deleteRecords(10);
-
-        long offset = client.fetchOffsets().getFirst();
-        if (offset < 10) {
-            throw new PromiseViolation("offset=" + offset + " is below logStartOffset=10");
-        }
-    }
-
-    @Test
-    void keepsAcceptingNewEpochAfterCompactionAndFailover() {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(100, 0)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-        assertThat(commitAsMember(5, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-        compactOffsetsLog();
-        fixture.failOver();
-
-        assertThat(commitAsMember(6, FIRST_EPOCH)).isEqualTo(Errors.NONE);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-        assertThat(client.fetchOffsets()).containsExactly(6L);
-    }
-
-    /** A static member stays in the group with the subscription of its last JoinGroup, which reports no partition. */
-    @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-    void refusesPositionOfStaticMemberThatMissedRebalance(int missedRebalanceCount, boolean coordinatorRestarts) {
-        ClassicMember leader = recreateTopicAndRebalanceWithoutStaticMember(missedRebalanceCount);
-        if (coordinatorRestarts) {
-            fixture.restartBroker();
-        }
-        rejoinWithLeader(leader, List.of(new TopicPartition("events", 0)));
-
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-
-        rejoinWithLeader(leader, List.of());
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void acceptsPositionOfNewOwnerWhileStaticMemberMissesRebalance() {
-        ClassicMember leader = recreateTopicAndRebalanceWithoutStaticMember(1);
-
-        assertThat(commitOffset(leader.memberId, leader.generationId, 5, NO_EPOCH))
-                .isEqualTo(Errors.NONE);
-    }
-
-    @Test
-    void refusesNewEpochAfterOffsetWithoutEpochAndCoordinatorRestart() {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-        fixture.restartBroker();
-
-        assertNewEpochIsRefused();
-    }
-
-    @Test
-    void refusesNewEpochAfterOffsetWithoutEpochAndCompactionAndFailover() {
-        joinWithAssignor("range");
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.NONE);
-        recreateTopic(FIRST_EPOCH);
-        compactOffsetsLog();
-        fixture.failOver();
-
-        assertNewEpochIsRefused();
     }
 
     /** Commits for another group until the log start offset has passed all existing records. */
@@ -557,7 +300,7 @@ class RecreatedTopicTest {
         member.instanceId = "static";
         member.sessionTimeoutMs = 300_000;
         joinCooperatively();
-        recreateTopic(FIRST_EPOCH);
+        recreateTopic();
         ClassicMember leader = new ClassicMember(fixture, 5);
         leader.syncProtocolName = member.syncProtocolName;
         leader.protocolNames = member.protocolNames;
@@ -600,23 +343,6 @@ class RecreatedTopicTest {
         }
     }
 
-    private void assertNewEpochIsRefused() {
-        if (commitAsMember(200, FIRST_EPOCH) == Errors.NONE) {
-            throw new PromiseViolation("offset=200 was committed, although the records below offset=100 are unread");
-        }
-    }
-
-    private void assertRefusalUntilPartitionIsReleased() {
-        assertThat(commitAsMember(100, NO_EPOCH)).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
-        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
-
-        joinWithAssignor(member.syncProtocolName);
-        assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-        fixture.restartBroker();
-        assertThat(commitAsMember(5, NO_EPOCH)).isEqualTo(Errors.NONE);
-    }
-
     private void addKip848Member() {
         assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("billing", "other")
                         .setSubscribedTopicNames(List.of("unrelated"))))
@@ -642,38 +368,17 @@ class RecreatedTopicTest {
         fixture.awaitResponse(member.joinAndSync());
     }
 
-    /** Applies a DeleteRecords of partition 0 to the metadata. */
-    private void deleteRecords(long offset) {
-        PartitionId partitionId =
-                new PartitionId(fixture.getImage().findTopic("events").id(), 0);
-        PartitionState state = fixture.getImage().findPartition(partitionId);
-        fixture.applyRecords(List.of(new MetadataRecord.PutPartition(
-                partitionId,
-                new PartitionState(
-                        state.replicas(),
-                        List.of(),
-                        state.leader(),
-                        0,
-                        1,
-                        state.isr(),
-                        null,
-                        -1,
-                        -1,
-                        offset,
-                        List.of()))));
+    private void deleteTopic() {
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
     }
 
-    private void recreateTopic(int firstEpoch) {
-        recreateTopic(firstEpoch, TopicConfig.DEFAULTS);
+    private void recreateTopic() {
+        recreateTopic(TopicConfig.DEFAULTS);
     }
 
-    private void recreateTopic(int firstEpoch, TopicConfig config) {
-        UUID topicId = new UUID(5, 5 + firstEpoch);
-        fixture.deleteTopic("events");
-        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(topicId, "events", config, firstEpoch)));
-        fixture.applyRecords(CoordinatorFixture.describeTopic(topicId, "events", 2).stream()
-                .filter(MetadataRecord.PutPartition.class::isInstance)
-                .toList());
+    private void recreateTopic(TopicConfig config) {
+        deleteTopic();
+        fixture.createSuccessor("events", 2, FIRST_EPOCH, FIRST_OFFSET, config);
     }
 
     private Errors commitAsMember(long offset, int leaderEpoch) {

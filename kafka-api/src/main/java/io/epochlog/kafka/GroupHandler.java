@@ -21,6 +21,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -64,10 +65,7 @@ final class GroupHandler implements RequestDecoder {
             AuditedDecoder.auditRequest(exchange, request);
         }
         Session session = exchange.getSession();
-        if (request instanceof OffsetCommitRequestData commit
-                && session.getLibrary().isSaramaClient()) {
-            clearDefaultEpochs(commit);
-        }
+        clearDefaultEpochs(session, request);
         groups.handleRequest(
                 context,
                 request,
@@ -76,12 +74,25 @@ final class GroupHandler implements RequestDecoder {
                 response -> sendResponse(exchange, request, response));
     }
 
-    /** sarama takes no epochs from records, and sends 0 unless the application sets one. */
-    private static void clearDefaultEpochs(OffsetCommitRequestData commit) {
-        commit.topics().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .filter(partition -> partition.committedLeaderEpoch() == 0)
-                .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
+    /**
+     * sarama takes no epochs from records, and sends 0 unless the application sets one. A topic that was created before release
+     * 0.4.0 can refuse that as the epoch of a deleted topic.
+     */
+    static void clearDefaultEpochs(Session session, ApiMessage request) {
+        if (!session.getLibrary().isSaramaClient()) {
+            return;
+        }
+        if (request instanceof OffsetCommitRequestData commit) {
+            commit.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .filter(partition -> partition.committedLeaderEpoch() == 0)
+                    .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
+        } else if (request instanceof TxnOffsetCommitRequestData commit) {
+            commit.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .filter(partition -> partition.committedLeaderEpoch() == 0)
+                    .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
+        }
     }
 
     private void addAuthorizedOperations(Session session, ApiMessage request, ApiMessage response) {

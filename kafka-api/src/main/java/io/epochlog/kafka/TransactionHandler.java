@@ -20,8 +20,11 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
         if (request.body() instanceof InitProducerIdRequestData init && init.transactionalId() == null) {
             return producerIds::handleRequest;
         }
-        return exchange -> transactions.handleRequest(
-                request.body(), new ExchangeClient(exchange, request.createContext(exchange), producerIds));
+        return exchange -> {
+            GroupHandler.clearDefaultEpochs(exchange.getSession(), request.body());
+            transactions.handleRequest(
+                    request.body(), new ExchangeClient(exchange, request.createContext(exchange), producerIds));
+        };
     }
 
     private record ExchangeClient(Exchange exchange, RequestContext context, InitProducerIdHandler producerIds)

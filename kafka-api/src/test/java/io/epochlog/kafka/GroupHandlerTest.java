@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,20 @@ class GroupHandlerTest {
         var request = (OffsetCommitRequestData) cluster.groupRequests.getLast();
         assertThat(request.topics().getFirst().partitions().getFirst().committedLeaderEpoch())
                 .isEqualTo(expectedEpoch);
+    }
+
+    @Test
+    void passesDefaultEpochOfSaramaTransactionAsNoEpoch() {
+        var partition = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition().setCommittedLeaderEpoch(0);
+        connectClient("sarama")
+                .sendRequest(new TxnOffsetCommitRequestData()
+                        .setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                                .setPartitions(List.of(partition)))));
+        cluster.simulation.runForMs(10);
+
+        var request = (TxnOffsetCommitRequestData) cluster.groupRequests.getLast();
+        assertThat(request.topics().getFirst().partitions().getFirst().committedLeaderEpoch())
+                .isEqualTo(-1);
     }
 
     @Test

@@ -125,14 +125,6 @@ public final class OffsetStore {
         return Collections.unmodifiableSet(groups.keySet());
     }
 
-    /** Returns copies, which a removal leaves unchanged. */
-    public List<TopicOffsets> copyTopics(Predicate<Uuid> topicIdFilter) {
-        return streamTopics()
-                .filter(topic -> topicIdFilter.test(topic.getTopicId()))
-                .map(TopicOffsets::createCopy)
-                .toList();
-    }
-
     public void removeTopics(Predicate<Uuid> isDeleted) {
         streamTopics()
                 .filter(topic -> isDeleted.test(topic.getTopicId()))

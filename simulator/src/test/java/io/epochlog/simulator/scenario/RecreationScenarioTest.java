@@ -1,0 +1,151 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.TOPIC_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+
+/** R12 with whole brokers: a topic of 100 records is deleted and created again. */
+final class RecreationScenarioTest {
+    private static final PartitionId SUCCESSOR_ID = new PartitionId(new UUID(2, 2), 0);
+
+    private final ClusterScenario scenario = new ClusterScenario();
+
+    @Test
+    void everyPositionInDeletedTopicContinuesWithFirstRecordOfSuccessor() {
+        recreateTopic();
+        KafkaTestClient client = scenario.connectClient(A);
+        assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("offset=100");
+        assertThat(client.listLatestOffset()).isEqualTo("offset=100");
+        assertThat(client.deleteRecords(100)).isEqualTo("logStartOffset=100");
+        assertThat(List.of(0L, 40L, 100L))
+                .allSatisfy(position -> assertThat(fetchOffsets(A, position)).isEmpty());
+
+        scenario.commitRecords(A, 2);
+
+        assertThat(List.of(0L, 40L, 100L))
+                .allSatisfy(position -> assertThat(fetchOffsets(A, position)).containsExactly(100L, 101L));
+        assertThat(client.listOffset(0)).isEqualTo("offset=100");
+        assertThat(client.findEpochEnd(0)).isEqualTo(new LogPosition(0, 0).toString());
+    }
+
+    @Test
+    void firstOffsetOfEmptySuccessorSurvivesFailover() {
+        recreateTopic();
+        scenario.getNode(A).kill();
+        scenario.waitUntil(
+                () -> scenario.isEpochCommitted(B, SUCCESSOR_ID) || scenario.isEpochCommitted(C, SUCCESSOR_ID));
+        int leaderId = scenario.isEpochCommitted(B, SUCCESSOR_ID) ? B : C;
+
+        scenario.commitRecords(leaderId, 1);
+
+        assertThat(fetchOffsets(leaderId, 40)).containsExactly(100L);
+    }
+
+    @Test
+    void transactionalCommitOfPositionInDeletedTopicStoresFirstOffset() {
+        KafkaTestClient coordinator = connectToCoordinator();
+        var producer = (InitProducerIdResponseData) coordinator.callApi(
+                new InitProducerIdRequestData().setTransactionalId("billing").setTransactionTimeoutMs(60_000), 5);
+        recreateTopic();
+        var position = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
+                .setCommittedOffset(40)
+                .setCommittedLeaderEpoch(0);
+
+        var commit = (TxnOffsetCommitResponseData) coordinator.callApi(
+                new TxnOffsetCommitRequestData()
+                        .setTransactionalId("billing")
+                        .setGroupId("billing")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                                .setName(TOPIC_NAME)
+                                .setPartitions(List.of(position)))),
+                5);
+        var end = (EndTxnResponseData) coordinator.callApi(
+                new EndTxnRequestData()
+                        .setTransactionalId("billing")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setCommitted(true),
+                5);
+
+        assertThat(List.of(commit.topics().getFirst().partitions().getFirst().errorCode(), end.errorCode()))
+                .containsOnly(Errors.NONE.code());
+        scenario.runForMs(1_000);
+        assertThat(coordinator.fetchGroupOffset()).isEqualTo("offset=100");
+    }
+
+    @Test
+    void positionOfProtectedGroupInDeletedTopicReleasesNoRecord() {
+        KafkaTestClient coordinator = connectToCoordinator();
+        recreateTopic();
+        scenario.commitRecords(A, 200);
+        assertThat(coordinator.commitGroupOffset(40)).isEqualTo("committed");
+        assertThat(scenario.callController(
+                        A, new ControllerRequest.SetProtection(SUCCESSOR_ID.topicId(), "billing", true)))
+                .isInstanceOf(ControllerReply.Success.class);
+
+        assertThat(scenario.connectClient(A).deleteRecords(101)).isEqualTo("POLICY_VIOLATION");
+        assertThat(coordinator.commitGroupOffset(150)).isEqualTo("committed");
+        scenario.checker.getDeletionChecker().recordDeletionRequest(SUCCESSOR_ID, 150);
+        assertThat(scenario.connectClient(A).deleteRecords(150)).isEqualTo("logStartOffset=150");
+        assertThat(coordinator.commitGroupOffset(40)).isEqualTo("OFFSET_OUT_OF_RANGE");
+    }
+
+    private void recreateTopic() {
+        scenario.commitRecords(A, 100);
+        assertThat(scenario.callController(A, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.callController(
+                A,
+                new ControllerRequest.CreateTopic(
+                        SUCCESSOR_ID.topicId(), TOPIC_NAME, -1, -1, List.of(List.of(A, B, C)), Map.of(), false));
+        scenario.waitUntil(() -> scenario.isEpochCommitted(A, SUCCESSOR_ID));
+    }
+
+    private KafkaTestClient connectToCoordinator() {
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        return scenario.connectClient(scenario.connectClient(A).findCoordinatorId());
+    }
+
+    /** Sends a Fetch that has neither a topic ID nor an epoch, and returns the offsets of its records. */
+    private List<Long> fetchOffsets(int brokerId, long position) {
+        FetchRequestData request = new FetchRequestData()
+                .setMaxWaitMs(50)
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopic(TOPIC_NAME)
+                        .setPartitions(List.of(new FetchRequestData.FetchPartition()
+                                .setFetchOffset(position)
+                                .setPartitionMaxBytes(1 << 20)))));
+        var response = (FetchResponseData) scenario.connectClient(brokerId).callApi(request, 11);
+        var partition = response.responses().getFirst().partitions().getFirst();
+        assertThat(Errors.forCode(partition.errorCode())).isEqualTo(Errors.NONE);
+        List<Long> offsets = new ArrayList<>();
+        ((MemoryRecords) partition.records()).records().forEach(record -> offsets.add(record.offset()));
+        return offsets;
+    }
+}
