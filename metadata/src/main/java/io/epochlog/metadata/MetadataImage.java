@@ -214,6 +214,7 @@ public final class MetadataImage {
                     newSecurity = newSecurity.putUser(user.userName(), user.verifiers());
                 case MetadataRecord.PutQuotas quotas ->
                     newSecurity = newSecurity.putQuotas(quotas.entity(), quotas.values());
+                case MetadataRecord.SetDecoySecret(UUID secret) -> newSecurity = newSecurity.withDecoySecret(secret);
                 case MetadataRecord.PutAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, true);
                 case MetadataRecord.RemoveAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, false);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);

@@ -99,4 +99,9 @@ public sealed interface MetadataRecord {
     @WireTag(460)
     @Since(4)
     record PutQuotas(QuotaEntity entity, Map<String, String> values) implements MetadataRecord {}
+
+    /** Sets {@link SecurityImage#findDecoySecret}. */
+    @WireTag(620)
+    @Since(4)
+    record SetDecoySecret(UUID secret) implements MetadataRecord {}
 }

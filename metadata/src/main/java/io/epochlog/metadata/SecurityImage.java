@@ -3,7 +3,9 @@ package io.epochlog.metadata;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
@@ -11,7 +13,7 @@ import org.pcollections.TreePSet;
 
 /** The users, ACLs and quotas of a {@link MetadataImage}. Immutable and thread-safe. */
 public final class SecurityImage {
-    static final SecurityImage EMPTY = new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0, TreePMap.empty());
+    static final SecurityImage EMPTY = new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0, TreePMap.empty(), null);
 
     private final PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser;
     /** By principal, then by literal resource name. Prefixed ACLs are with the wildcard ones, under that name. */
@@ -19,12 +21,15 @@ public final class SecurityImage {
 
     private final int aclCount;
     private final PSortedMap<QuotaEntity, Map<String, String>> quotas;
+    private final @Nullable UUID decoySecret;
 
     private SecurityImage(
             PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser,
             PSortedMap<String, PSortedMap<String, PSortedSet<Acl>>> acls,
             int aclCount,
-            PSortedMap<QuotaEntity, Map<String, String>> quotas) {
+            PSortedMap<QuotaEntity, Map<String, String>> quotas,
+            @Nullable UUID decoySecret) {
+        this.decoySecret = decoySecret;
         this.quotas = quotas;
         this.verifiersByUser = verifiersByUser;
         this.acls = acls;
@@ -66,12 +71,22 @@ public final class SecurityImage {
         return quotas;
     }
 
+    /** Returns the random key of the SCRAM salts of unknown users, or null below feature version 4. No client can read it. */
+    public @Nullable UUID findDecoySecret() {
+        return decoySecret;
+    }
+
+    SecurityImage withDecoySecret(UUID secret) {
+        return new SecurityImage(verifiersByUser, acls, aclCount, quotas, secret);
+    }
+
     SecurityImage putQuotas(QuotaEntity entity, Map<String, String> values) {
         return new SecurityImage(
                 verifiersByUser,
                 acls,
                 aclCount,
-                values.isEmpty() ? quotas.minus(entity) : quotas.plus(entity, TreePMap.from(values)));
+                values.isEmpty() ? quotas.minus(entity) : quotas.plus(entity, TreePMap.from(values)),
+                decoySecret);
     }
 
     SecurityImage putUser(String userName, Map<String, ScramVerifier> verifiers) {
@@ -81,7 +96,8 @@ public final class SecurityImage {
                         : verifiersByUser.plus(userName, TreePMap.from(verifiers)),
                 acls,
                 aclCount,
-                quotas);
+                quotas,
+                decoySecret);
     }
 
     SecurityImage setAclPresent(Acl acl, boolean present) {
@@ -94,10 +110,14 @@ public final class SecurityImage {
                 verifiersByUser,
                 buckets.isEmpty() ? acls.minus(acl.principal()) : acls.plus(acl.principal(), buckets),
                 aclCount + bucket.size() - oldBucket.size(),
-                quotas);
+                quotas,
+                decoySecret);
     }
 
     void addRecords(List<MetadataRecord> records) {
+        if (decoySecret != null) {
+            records.add(new MetadataRecord.SetDecoySecret(decoySecret));
+        }
         verifiersByUser.forEach((userName, verifiers) -> records.add(new MetadataRecord.PutUser(userName, verifiers)));
         streamAcls().forEach(acl -> records.add(new MetadataRecord.PutAcl(acl)));
         quotas.forEach((entity, values) -> records.add(new MetadataRecord.PutQuotas(entity, values)));
