@@ -99,14 +99,18 @@ final class GroupHandler implements RequestDecoder {
         if (request instanceof DescribeGroupsRequestData describe && describe.includeAuthorizedOperations()) {
             AuthorizedOperations operations = new AuthorizedOperations(broker, session);
             ((DescribeGroupsResponseData) response)
-                    .groups()
-                    .forEach(group -> group.setAuthorizedOperations(operations.computeGroupBits(group.groupId())));
+                    .groups().stream()
+                            .filter(group -> group.errorCode() == Errors.NONE.code())
+                            .forEach(group ->
+                                    group.setAuthorizedOperations(operations.computeGroupBits(group.groupId())));
         } else if (request instanceof ConsumerGroupDescribeRequestData describe
                 && describe.includeAuthorizedOperations()) {
             AuthorizedOperations operations = new AuthorizedOperations(broker, session);
             ((ConsumerGroupDescribeResponseData) response)
-                    .groups()
-                    .forEach(group -> group.setAuthorizedOperations(operations.computeGroupBits(group.groupId())));
+                    .groups().stream()
+                            .filter(group -> group.errorCode() == Errors.NONE.code())
+                            .forEach(group ->
+                                    group.setAuthorizedOperations(operations.computeGroupBits(group.groupId())));
         }
     }
 
