@@ -96,6 +96,7 @@ final class TopicOperations {
         }
         TopicValidation.checkReplicationFactor(replicationFactor, config);
         List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
+        TopicValidation.checkValueLengths(config, partitionCount);
         if (limited) {
             checkLimits(batch, assignments);
         }
@@ -170,6 +171,7 @@ final class TopicOperations {
     }
 
     private static void checkChange(WriteBatch batch, Topic topic, TopicConfig config) {
+        TopicValidation.checkValueLengths(config, topic.partitions().size());
         if (config.isCompacted()) {
             GroupProtections.checkReleased(topic, List.of());
         }

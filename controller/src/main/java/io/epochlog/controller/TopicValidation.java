@@ -20,6 +20,7 @@ final class TopicValidation {
 
     private static final int MAX_REPLICATION_FACTOR = 16;
     private static final int MAX_NAME_LENGTH = 249;
+    private static final long MAX_VALUE_LENGTH_PER_PARTITION = 256;
     private static final Pattern NAME_PATTERN = Pattern.compile("[a-zA-Z0-9._-]+");
 
     private TopicValidation() {}
@@ -66,6 +67,19 @@ final class TopicValidation {
                 checkFeatureVersion4(setting.getKey() + "=" + config.getValue(setting), featureVersion);
             }
         }
+    }
+
+    /** R15: the lists of throttled replicas grow only with the partitions, and fit in a string of Kafka's protocol. */
+    static void checkValueLengths(TopicConfig config, int partitionCount) {
+        long maxLength = Math.min(Short.MAX_VALUE, MAX_VALUE_LENGTH_PER_PARTITION * partitionCount);
+        config.overrides().forEach((key, value) -> {
+            if (value.length() > maxLength) {
+                throw new RequestException(
+                        ControllerError.INVALID_CONFIG,
+                        key + " has length=" + value.length() + "; partitionCount=" + partitionCount + " allows "
+                                + maxLength);
+            }
+        });
     }
 
     static void checkFeatureVersion4(String subject, int featureVersion) {

@@ -48,16 +48,17 @@ public record TopicConfig(
     /** Returns these settings without {@code resetKeys} and with {@code settings}, or throws an {@link IllegalArgumentException}. */
     public TopicConfig mergeSettings(Map<String, String> settings, List<String> resetKeys) {
         Map<String, String> merged = new TreeMap<>(overrides);
-        resetKeys.stream()
-                .filter(key -> !TopicSetting.isDiscarded(key))
-                .forEach(key -> merged.remove(TopicSetting.getByKey(key).getKey()));
+        resetKeys.forEach(key -> merged.remove(
+                InertSetting.findByKey(key) != null
+                        ? key.strip()
+                        : TopicSetting.getByKey(key).getKey()));
         settings.forEach((key, value) -> {
-            if (TopicSetting.isDiscarded(key)) {
-                TopicSetting.checkDiscardedValue(key, value);
-            } else {
-                TopicSetting setting = TopicSetting.getByKey(key);
-                merged.put(setting.getKey(), setting.normalizeValue(value));
-            }
+            InertSetting inert = InertSetting.findByKey(key);
+            merged.put(
+                    key.strip(),
+                    inert != null
+                            ? inert.normalizeValue(value)
+                            : TopicSetting.getByKey(key).normalizeValue(value));
         });
         return withOverrides(merged);
     }

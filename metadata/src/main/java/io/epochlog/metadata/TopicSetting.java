@@ -173,7 +173,6 @@ public enum TopicSetting {
 
     private static final String NO_REMOTE_STORAGE =
             "Only the default: there is no remote storage, so retention.ms and retention.bytes alone limit what is kept.";
-    private static final String TIMESTAMP_DIFFERENCE_KEY = "message.timestamp.difference.max.ms";
 
     private final String key;
     private final String clusterKey;
@@ -215,28 +214,6 @@ public enum TopicSetting {
                 + KeySpelling.formatSuggestion(
                         shortKey,
                         Arrays.stream(values()).map(TopicSetting::getKey).toList()));
-    }
-
-    /** Returns whether {@code key} is accepted but not stored: a list of throttled replicas, or a setting that Kafka 4 has removed. */
-    public static boolean isDiscarded(String key) {
-        return switch (key.strip()) {
-            case "leader.replication.throttled.replicas",
-                    "follower.replication.throttled.replicas",
-                    "message.format.version",
-                    TIMESTAMP_DIFFERENCE_KEY -> true;
-            default -> false;
-        };
-    }
-
-    /** Throws an {@link IllegalArgumentException} if {@code value} of a discarded {@code key} would have refused records in Kafka 3. */
-    static void checkDiscardedValue(String key, String value) {
-        if (key.strip().equals(TIMESTAMP_DIFFERENCE_KEY)) {
-            SettingType.createConstant(Long.MAX_VALUE)
-                    .normalizeValue(
-                            TIMESTAMP_DIFFERENCE_KEY,
-                            value,
-                            "Use message.timestamp.before.max.ms and message.timestamp.after.max.ms instead.");
-        }
     }
 
     public String getKey() {

@@ -38,12 +38,14 @@ class TopicSettingTest {
     }
 
     @Test
-    void discardsRemovedTimestampLimitOnlyIfUnlimited() {
+    void storesRemovedTimestampLimitOnlyIfUnlimited() {
         String key = "message.timestamp.difference.max.ms";
         assertThatThrownBy(() -> TopicConfig.DEFAULTS.mergeSettings(Map.of(key, "1000"), List.of()))
                 .hasMessageContaining("Use message.timestamp.before.max.ms");
-        assertThat(TopicConfig.DEFAULTS.mergeSettings(Map.of(key, Long.toString(Long.MAX_VALUE)), List.of()))
-                .isEqualTo(TopicConfig.DEFAULTS);
+        assertThat(TopicConfig.DEFAULTS
+                        .mergeSettings(Map.of(key, Long.toString(Long.MAX_VALUE)), List.of())
+                        .overrides())
+                .isEqualTo(Map.of(key, Long.toString(Long.MAX_VALUE)));
     }
 
     @ParameterizedTest

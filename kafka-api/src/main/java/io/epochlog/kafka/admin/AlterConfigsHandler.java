@@ -6,14 +6,19 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.ClusterSettings;
+import io.epochlog.metadata.InertSetting;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.SettingType;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,11 +36,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * AlterConfigs and IncrementalAlterConfigs, for topic settings, their defaults and the reassignment throttle. Kafka's tools set a rate on
  * each broker and list the throttled replicas on each topic. Here any broker's rate sets the one cluster-wide throttle,
- * and the lists are ignored, because the throttle applies to every reassignment. Confined to the state thread.
+ * and the lists are only stored, because the throttle applies to every reassignment. Confined to the state thread.
  */
 public final class AlterConfigsHandler {
-    static final String THROTTLE_KEY = "leader.replication.throttled.rate";
-    private static final Set<String> THROTTLE_KEYS = Set.of(THROTTLE_KEY, "follower.replication.throttled.rate");
+    static final List<String> THROTTLE_KEYS =
+            List.of("leader.replication.throttled.rate", "follower.replication.throttled.rate");
+
     private final BrokerContext context;
 
     public AlterConfigsHandler(BrokerContext context) {
@@ -62,6 +68,7 @@ public final class AlterConfigsHandler {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
             ChangeForwarder forwarder = new ChangeForwarder(exchange, 0);
+            Set<Long> requestRates = new HashSet<>();
             var entries = new DuplicateEntries<>(
                     request.resources(), resource -> List.of(resource.resourceType(), resource.resourceName()));
             for (IncrementalAlterConfigsRequestData.AlterConfigsResource resource : entries.getDistinctEntries()) {
@@ -74,6 +81,7 @@ public final class AlterConfigsHandler {
                         request.validateOnly(),
                         forwarder,
                         barrier,
+                        requestRates,
                         error -> result.setErrorCode(error.getCode()).setErrorMessage(error.message()));
                 if (entries.isDuplicate(resource)) {
                     change.onError.accept(DuplicateEntries.ERROR);
@@ -96,15 +104,24 @@ public final class AlterConfigsHandler {
     private final class Change {
         private final Map<String, String> settings = new TreeMap<>();
         private final List<String> resetKeys = new ArrayList<>();
+        private final Map<String, Consumer<Set<String>>> listEdits = new TreeMap<>();
         private final Set<String> keys = new TreeSet<>();
         private final boolean validateOnly;
         private final ChangeForwarder forwarder;
         private final CompletionBarrier barrier;
         private final Consumer<ApiError> onError;
         private @Nullable ApiError problem;
-        private @Nullable Consumer<Set<String>> policyEdit;
 
-        Change(boolean validateOnly, ChangeForwarder forwarder, CompletionBarrier barrier, Consumer<ApiError> onError) {
+        /** The throttle that the request's earlier resources have set, if any. */
+        private final Set<Long> requestRates;
+
+        Change(
+                boolean validateOnly,
+                ChangeForwarder forwarder,
+                CompletionBarrier barrier,
+                Set<Long> requestRates,
+                Consumer<ApiError> onError) {
+            this.requestRates = requestRates;
             this.validateOnly = validateOnly;
             this.forwarder = forwarder;
             this.barrier = barrier;
@@ -113,20 +130,21 @@ public final class AlterConfigsHandler {
 
         void addOperation(byte operation, String key, @Nullable String value) {
             if (!keys.add(key)) {
-                problem = new ApiError(Errors.INVALID_CONFIG, describeRepeatedSetting(key));
+                problem = new ApiError(Errors.INVALID_REQUEST, describeRepeatedSetting(key));
             } else if (operation == OpType.DELETE.id()) {
                 resetKeys.add(key);
             } else if (value == null) {
                 problem = new ApiError(Errors.INVALID_REQUEST, "setting=" + key + " has no value");
-            } else if (operation == OpType.SET.id() || TopicSetting.isDiscarded(key)) {
+            } else if (operation == OpType.SET.id()) {
                 settings.put(key, value);
-            } else if (key.endsWith(TopicSetting.CLEANUP_POLICY.getKey())
-                    && (operation == OpType.APPEND.id() || operation == OpType.SUBTRACT.id())) {
+            } else if (isListKey(key) && (operation == OpType.APPEND.id() || operation == OpType.SUBTRACT.id())) {
                 List<String> elements =
                         Arrays.stream(value.split(",")).map(String::strip).toList();
-                policyEdit = operation == OpType.APPEND.id()
-                        ? policies -> policies.addAll(elements)
-                        : policies -> elements.forEach(policies::remove);
+                listEdits.put(
+                        key,
+                        operation == OpType.APPEND.id()
+                                ? list -> list.addAll(elements)
+                                : list -> elements.forEach(list::remove));
             } else {
                 problem = new ApiError(
                         Errors.INVALID_CONFIG,
@@ -134,12 +152,24 @@ public final class AlterConfigsHandler {
             }
         }
 
-        private void applyPolicyEdit(String currentValue) {
-            if (policyEdit != null) {
-                Set<String> policies = new TreeSet<>(List.of(currentValue.split(",")));
-                policyEdit.accept(policies);
-                settings.put(TopicSetting.CLEANUP_POLICY.getKey(), String.join(",", policies));
-            }
+        private static boolean isListKey(String key) {
+            InertSetting inert = InertSetting.findByKey(key);
+            return inert == null
+                    ? key.endsWith(TopicSetting.CLEANUP_POLICY.getKey())
+                    : inert.getKind() == SettingType.Kind.LIST;
+        }
+
+        private void applyListEdits(TopicConfig config) {
+            listEdits.forEach((key, edit) -> {
+                String value = InertSetting.findByKey(key) == null
+                        ? config.getValue(TopicSetting.CLEANUP_POLICY)
+                        : config.overrides().getOrDefault(key.strip(), "");
+                Set<String> elements = new LinkedHashSet<>(
+                        Arrays.stream(value.split(",")).map(String::strip).toList());
+                edit.accept(elements);
+                elements.remove("");
+                settings.put(key, String.join(",", elements));
+            });
         }
 
         void applyTo(byte resourceType, String name, boolean imageCurrent) {
@@ -162,7 +192,7 @@ public final class AlterConfigsHandler {
                 onError.accept(ApiError.reportUnknownTopic(name, imageCurrent));
                 return;
             }
-            applyPolicyEdit(topic.config().getValue(TopicSetting.CLEANUP_POLICY));
+            applyListEdits(topic.config());
             forwarder.forwardChange(
                     new ControllerRequest.AlterTopicSettings(topic.id(), settings, resetKeys, validateOnly),
                     barrier,
@@ -171,7 +201,12 @@ public final class AlterConfigsHandler {
 
         /** The empty {@code name} selects all brokers, which a default for topics needs. */
         private void applyToBrokers(String name) {
-            applyPolicyEdit(context.getImage().getClusterSettings().getValue(TopicSetting.CLEANUP_POLICY));
+            ApiError rateError = findRateError();
+            if (rateError != null) {
+                onError.accept(rateError);
+                return;
+            }
+            applyListEdits(TopicConfig.DEFAULTS.withDefaults(context.getImage().getClusterSettings()));
             Map<String, String> defaults = new TreeMap<>(settings);
             defaults.keySet().removeAll(THROTTLE_KEYS);
             List<String> resetDefaults =
@@ -198,9 +233,32 @@ public final class AlterConfigsHandler {
             }
         }
 
+        /** Only one of two different rates could read back. */
+        private @Nullable ApiError findRateError() {
+            for (String key : THROTTLE_KEYS) {
+                String text = settings.get(key);
+                if (text == null) {
+                    continue;
+                }
+                long bytesPerSecond = parseRate(text);
+                if (bytesPerSecond < 1) {
+                    return new ApiError(
+                            Errors.INVALID_CONFIG, key + "=" + text + " is not a positive number of bytes per second");
+                }
+                if (!requestRates.isEmpty() && !requestRates.contains(bytesPerSecond)) {
+                    return new ApiError(
+                            Errors.INVALID_CONFIG,
+                            key + "=" + bytesPerSecond + " differs from the request's earlier rate " + requestRates
+                                    + "; all brokers share one throttle");
+                }
+                requestRates.add(bytesPerSecond);
+            }
+            return null;
+        }
+
         /** Deleting another key succeeds without a change, since no other key can be set. */
         private void applyThrottle() {
-            long bytesPerSecond = settings.isEmpty() ? MetadataImage.DEFAULT_REASSIGNMENT_THROTTLE : Long.MAX_VALUE;
+            long bytesPerSecond = MetadataImage.DEFAULT_REASSIGNMENT_THROTTLE;
             for (Map.Entry<String, String> setting : settings.entrySet()) {
                 if (!THROTTLE_KEYS.contains(setting.getKey())) {
                     onError.accept(
@@ -210,12 +268,7 @@ public final class AlterConfigsHandler {
                                             + " cannot be changed while a broker runs; edit its configuration file and restart it, or set a default for all brokers"));
                     return;
                 }
-                bytesPerSecond = Math.min(bytesPerSecond, parseRate(setting.getValue()));
-                if (bytesPerSecond < 1) {
-                    onError.accept(new ApiError(
-                            Errors.INVALID_CONFIG, setting + " is not a positive number of bytes per second"));
-                    return;
-                }
+                bytesPerSecond = parseRate(setting.getValue());
             }
             if (!validateOnly && (!settings.isEmpty() || resetKeys.stream().anyMatch(THROTTLE_KEYS::contains))) {
                 forwarder.forwardChange(

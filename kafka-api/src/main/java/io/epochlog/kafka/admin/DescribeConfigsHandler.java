@@ -4,7 +4,9 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.ClusterSettings;
+import io.epochlog.metadata.InertSetting;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.SettingType;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.TopicSetting;
@@ -45,9 +47,14 @@ public final class DescribeConfigsHandler {
                             overridden
                                     ? ConfigSource.TOPIC_CONFIG
                                     : getDefaultSource(config.getDefaults(), setting.getClusterKey()))
-                    .setConfigType(DescribeConfigsResponse.ConfigType.valueOf(
-                                    setting.getKind().name())
-                            .id()));
+                    .setConfigType(convertKind(setting.getKind())));
+        }
+        for (InertSetting setting : InertSetting.values()) {
+            String value = config.overrides().get(setting.getKey());
+            if (value != null) {
+                entries.add(createEntry(setting.getKey(), value, ConfigSource.TOPIC_CONFIG)
+                        .setConfigType(convertKind(setting.getKind())));
+            }
         }
         return entries;
     }
@@ -168,12 +175,12 @@ public final class DescribeConfigsHandler {
         (name.isEmpty() ? defaults.overrides() : defaults.listValues())
                 .forEach((key, value) -> entries.add(createEntry(key, value, getDefaultSource(defaults, key))));
         long throttle = context.getImage().getReassignmentThrottle();
-        entries.add(createEntry(
-                AlterConfigsHandler.THROTTLE_KEY,
+        AlterConfigsHandler.THROTTLE_KEYS.forEach(key -> entries.add(createEntry(
+                key,
                 Long.toString(throttle),
                 throttle == MetadataImage.DEFAULT_REASSIGNMENT_THROTTLE
                         ? ConfigSource.DEFAULT_CONFIG
-                        : ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG));
+                        : ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG)));
         return null;
     }
 
@@ -183,6 +190,10 @@ public final class DescribeConfigsHandler {
                 .setValue(value)
                 .setConfigSource(source.id())
                 .setDocumentation(null);
+    }
+
+    private static byte convertKind(SettingType.Kind kind) {
+        return DescribeConfigsResponse.ConfigType.valueOf(kind.name()).id();
     }
 
     private static ConfigSource getDefaultSource(ClusterSettings defaults, String key) {

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.admin;
 
 import io.epochlog.metadata.ClusterSettings;
+import io.epochlog.metadata.InertSetting;
 import io.epochlog.metadata.TopicSetting;
 import java.util.Arrays;
 import java.util.List;
@@ -48,9 +49,12 @@ final class LegacyAlterConfigs {
 
     private static List<String> listKeys(byte resourceType) {
         return resourceType == ConfigResource.Type.TOPIC.id()
-                ? Arrays.stream(TopicSetting.values()).map(TopicSetting::getKey).toList()
+                ? Stream.concat(
+                                Arrays.stream(TopicSetting.values()).map(TopicSetting::getKey),
+                                Arrays.stream(InertSetting.values()).map(InertSetting::getKey))
+                        .toList()
                 : Stream.concat(
-                                Stream.of(AlterConfigsHandler.THROTTLE_KEY),
+                                AlterConfigsHandler.THROTTLE_KEYS.stream(),
                                 ClusterSettings.DEFAULTS.listValues().keySet().stream())
                         .toList();
     }

@@ -204,7 +204,8 @@ class AdminApiTest {
                 .extracting(DescribeConfigsResourceResult::name)
                 .contains("num.partitions", "default.replication.factor")
                 .filteredOn(key -> !ClusterSettings.isKnownKey(key))
-                .containsExactly("data.directory", "leader.replication.throttled.rate");
+                .containsExactly(
+                        "data.directory", "leader.replication.throttled.rate", "follower.replication.throttled.rate");
         DescribeLogDirsResult directory = client.callApi(
                         new DescribeLogDirsRequestData().setTopics(null), DescribeLogDirsResponseData.class)
                 .results()

@@ -319,7 +319,7 @@ final class KafkaTestClient implements ClientConnection {
         loop.execute(session.decodeRequest(OperatorProtocol.encodeRequest(request, "scenario", nextCorrelationId++)));
     }
 
-    private <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
+    <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
         simulation.runUntil(() -> hasResponse() || closed, Scenario.TIMEOUT_MS);
         if (!hasResponse()) {
             return DISCONNECTED;
