@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
             UserCommand.DeleteCommand.class
         })
 final class UserCommand {
-    private static final int ITERATION_COUNT = 8_192;
+    /** Kafka's default, which brokers also name for an unknown user. Another count would show that the user exists. */
+    private static final int ITERATION_COUNT = 4_096;
 
     record UserSummary(String name, List<String> mechanisms) {}
 

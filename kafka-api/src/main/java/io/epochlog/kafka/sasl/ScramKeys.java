@@ -12,10 +12,12 @@ import java.util.UUID;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
 
 /** Creates {@link ScramVerifier}s with the SCRAM functions of kafka-clients. */
 public final class ScramKeys {
-    private static final int DECOY_SALT_BYTES = 16;
+    private static final int DECOY_SALT_BITS = 130;
+    private static final int VERSION_3_DECOY_SALT_BITS = 128;
 
     private ScramKeys() {}
 
@@ -45,14 +47,16 @@ public final class ScramKeys {
 
     /**
      * Returns a verifier that no password matches, so that an unknown user fails at the same step as a wrong password.
-     * Its salt has the form that Kafka's tools generate, and is the same on all brokers. Every user knows the cluster ID, but the
-     * ID of the offsets topic needs a permission.
+     * Its salt has the form that Kafka's tools generate, and is the same on all brokers. Like a real salt, it differs between mechanisms.
      */
     static ScramVerifier createDecoy(ScramMechanism mechanism, MetadataImage image, String userName) {
-        Topic offsetsTopic = image.findTopic(Topic.OFFSETS_TOPIC_NAME);
-        UUID key = offsetsTopic == null ? image.getClusterId() : offsetsTopic.id();
-        byte[] digest = createFormatter(mechanism).hash(ScramFormatter.toBytes(key + userName));
-        String salt = new BigInteger(1, digest, 0, DECOY_SALT_BYTES).toString(Character.MAX_RADIX);
+        UUID secret = image.getSecurity().findDecoySecret();
+        byte[] digest = createFormatter(mechanism)
+                .hash(ScramFormatter.toBytes((secret == null ? findVersion3Key(image) : secret) + userName));
+        int saltBits = secret == null ? VERSION_3_DECOY_SALT_BITS : DECOY_SALT_BITS;
+        String salt = new BigInteger(1, digest)
+                .shiftRight(digest.length * Byte.SIZE - saltBits)
+                .toString(Character.MAX_RADIX);
         return new ScramVerifier(
                 mechanism.minIterations(),
                 encodeBytes(ScramFormatter.toBytes(salt)),
@@ -62,6 +66,12 @@ public final class ScramKeys {
 
     static byte[] decodeBytes(String text) {
         return Base64.getDecoder().decode(text);
+    }
+
+    /** Until an upgrade is finalized, the salts must equal those of the brokers of the previous release. */
+    private static @Nullable UUID findVersion3Key(MetadataImage image) {
+        Topic offsetsTopic = image.findTopic(Topic.OFFSETS_TOPIC_NAME);
+        return offsetsTopic == null ? image.getClusterId() : offsetsTopic.id();
     }
 
     private static ScramVerifier convertCredential(ScramCredential credential) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
@@ -39,8 +40,6 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirs
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The SASL exchange, including input that no stock client sends. */
 class SaslTest {
@@ -198,29 +197,37 @@ class SaslTest {
         assertThat(client.readingPaused).isTrue();
     }
 
-    /** Every authenticated user knows the cluster ID, which is all that the two clusters share. */
+    /** The two clusters share every ID that a user can learn. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void saltOfUnknownUserCannotBeComputedFromTheClusterId() throws Exception {
-        assertThat(countDecoySalts(false)).isEqualTo(2);
+        assertThat(countDecoySalts(id -> List.of(new MetadataRecord.SetDecoySecret(id))))
+                .isEqualTo(2);
+        assertThat(countDecoySalts(
+                        id -> List.of(new MetadataRecord.SetDecoySecret(id), createOffsetsTopic(new UUID(2, 2)))))
+                .isEqualTo(2);
     }
 
     @Test
-    void saltOfUnknownUserDependsOnOffsetsTopic() throws Exception {
-        assertThat(countDecoySalts(true)).isEqualTo(2);
+    void saltOfUnknownUserDependsOnOffsetsTopicOnlyWithoutSecret() throws Exception {
+        assertThat(countDecoySalts(id -> List.of(createOffsetsTopic(id)))).isEqualTo(2);
+        assertThat(countDecoySalts(
+                        id -> List.of(new MetadataRecord.SetDecoySecret(new UUID(2, 2)), createOffsetsTopic(id))))
+                .isEqualTo(1);
     }
 
-    private int countDecoySalts(boolean offsetsTopicExists) throws Exception {
+    private static MetadataRecord createOffsetsTopic(UUID topicId) {
+        return new MetadataRecord.PutTopic(topicId, Topic.OFFSETS_TOPIC_NAME, TopicConfig.DEFAULTS);
+    }
+
+    /** {@code recordFactory} gets another ID for each of two clusters. */
+    private int countDecoySalts(Function<UUID, List<MetadataRecord>> recordFactory) throws Exception {
         List<String> salts = new ArrayList<>();
         for (String password : List.of("first", "second")) {
             Map<String, ScramVerifier> verifiers = SecuritySettings.createVerifiers(password);
             TestCluster otherCluster = new TestCluster(KafkaApiSettings.DEFAULTS.withSecurity(
                     new SecuritySettings(true, List.of(SCRAM), Set.of(), Map.of("admin", verifiers))));
             otherCluster.controller.commitRecords(List.of(new MetadataRecord.PutUser("admin", verifiers)));
-            if (offsetsTopicExists) {
-                otherCluster.controller.commitRecords(List.of(new MetadataRecord.PutTopic(
-                        new UUID(1, salts.size()), Topic.OFFSETS_TOPIC_NAME, TopicConfig.DEFAULTS)));
-            }
+            otherCluster.controller.commitRecords(recordFactory.apply(new UUID(1, salts.size())));
             otherCluster.simulation.runForMs(10);
             TestClient client = otherCluster.connectClient(1);
             client.callApi(new SaslHandshakeRequestData().setMechanism(SCRAM), SaslHandshakeResponseData.class);
