@@ -8,6 +8,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.MetadataRefresher;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
@@ -35,6 +37,7 @@ final class CoordinatorFinder {
     private final NodeRuntime runtime;
     private final GroupSettings settings;
     private final ControllerChannel controller;
+    private final MetadataRefresher refresher;
     private List<Runnable> creationWaiters = new ArrayList<>();
     private String creationFailure = "";
 
@@ -42,21 +45,44 @@ final class CoordinatorFinder {
         this.runtime = runtime;
         this.settings = settings;
         this.controller = controller;
+        refresher = new MetadataRefresher(controller);
     }
 
     void findCoordinators(RequestContext context, FindCoordinatorRequestData request, Consumer<ApiMessage> callback) {
+        if (!needsFinalization(request.keyType())) {
+            answerRequest(context, request, callback);
+            return;
+        }
+        // The refusal ends the producer, so it needs a current image.
+        refresher.refreshMetadata(imageCurrent -> {
+            if (imageCurrent) {
+                answerRequest(context, request, callback);
+            } else {
+                callback.accept(createResponse(
+                        context,
+                        request,
+                        _ -> createFailure(
+                                Errors.COORDINATOR_NOT_AVAILABLE, "No controller has confirmed the feature version.")));
+            }
+        });
+    }
+
+    private void answerRequest(
+            RequestContext context, FindCoordinatorRequestData request, Consumer<ApiMessage> callback) {
+        Runnable responder = () -> callback.accept(createResponse(
+                context, request, key -> findCoordinator(context.listenerName(), request.keyType(), key)));
         // Authorization removes denied keys, and a request without any must not create the topic.
         boolean hasKey = context.apiVersion() < FindCoordinatorRequest.MIN_BATCHED_VERSION
                 || !request.coordinatorKeys().isEmpty();
         if (hasKey
                 && isServedKey(request.keyType())
                 && controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME) == null) {
-            creationWaiters.add(() -> callback.accept(createResponse(context, request)));
+            creationWaiters.add(responder);
             if (creationWaiters.size() == 1) {
                 createOffsetsTopic();
             }
         } else {
-            callback.accept(createResponse(context, request));
+            responder.run();
         }
     }
 
@@ -77,15 +103,15 @@ final class CoordinatorFinder {
         });
     }
 
-    private FindCoordinatorResponseData createResponse(RequestContext context, FindCoordinatorRequestData request) {
+    private static FindCoordinatorResponseData createResponse(
+            RequestContext context, FindCoordinatorRequestData request, Function<String, Coordinator> lookup) {
         if (context.apiVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
             return new FindCoordinatorResponseData()
                     .setCoordinators(request.coordinatorKeys().stream()
-                            .map(key -> findCoordinator(context.listenerName(), request.keyType(), key)
-                                    .setKey(key))
+                            .map(key -> lookup.apply(key).setKey(key))
                             .toList());
         }
-        Coordinator coordinator = findCoordinator(context.listenerName(), request.keyType(), request.key());
+        Coordinator coordinator = lookup.apply(request.key());
         return new FindCoordinatorResponseData()
                 .setErrorCode(coordinator.errorCode())
                 .setErrorMessage(coordinator.errorMessage())
@@ -95,10 +121,10 @@ final class CoordinatorFinder {
     }
 
     private Coordinator findCoordinator(String listenerName, byte keyType, String key) {
-        if (keyType == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id() && !isServedKey(keyType)) {
+        if (needsFinalization(keyType)) {
             return createFailure(
                     Errors.UNSUPPORTED_VERSION,
-                    "A transactional.id needs feature version 2. Run 'epochlog cluster finalize-upgrade'.");
+                    "A transactional.id needs feature version 4. Run 'epochlog cluster finalize-upgrade'.");
         }
         if (!isServedKey(keyType)) {
             return createFailure(
@@ -133,6 +159,10 @@ final class CoordinatorFinder {
                 .setHost(endpoint.host())
                 .setPort(endpoint.port())
                 .setErrorMessage(null);
+    }
+
+    private boolean needsFinalization(byte keyType) {
+        return keyType == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id() && !isServedKey(keyType);
     }
 
     private boolean isServedKey(byte keyType) {

@@ -5,6 +5,7 @@ import io.epochlog.groups.transaction.TransactionCoordinator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.MetadataRefresher;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.FeatureVersion;
@@ -41,12 +42,14 @@ final class TransactionApi implements TransactionService {
 
     private final ControllerChannel controller;
     private final ShardRouter router;
+    private final MetadataRefresher refresher;
     private final TransactionOffsetApi offsets;
     private final TransactionAdminApi admin;
 
     TransactionApi(ControllerChannel controller, ShardRouter router, TransactionChannel channel) {
         this.controller = controller;
         this.router = router;
+        refresher = new MetadataRefresher(controller);
         offsets = new TransactionOffsetApi(router, channel);
         admin = new TransactionAdminApi(router);
         channel.setCoordinatorHandler(new TransactionPeerApi(controller, router, offsets));
@@ -54,6 +57,21 @@ final class TransactionApi implements TransactionService {
 
     @Override
     public void handleRequest(ApiMessage request, Client client) {
+        if (isEnabled()) {
+            dispatchRequest(request, client);
+            return;
+        }
+        // A refusal ends the producer, and other brokers may already have seen the finalization.
+        refresher.refreshMetadata(imageCurrent -> {
+            if (imageCurrent) {
+                dispatchRequest(request, client);
+            } else {
+                client.closeConnection();
+            }
+        });
+    }
+
+    private void dispatchRequest(ApiMessage request, Client client) {
         switch (request) {
             case InitProducerIdRequestData data -> initProducer(data, client);
             case AddPartitionsToTxnRequestData data -> addPartitions(data, client);
@@ -69,7 +87,7 @@ final class TransactionApi implements TransactionService {
         }
     }
 
-    /** Release 0.1.0 can read neither the coordinator's records nor its requests. */
+    /** Earlier releases can read neither the coordinator's records nor its requests. */
     private boolean isEnabled() {
         return controller.getImage().getFeatureVersion() >= FeatureVersion.V4;
     }

@@ -240,6 +240,8 @@ final class FollowerSession {
                     }
                 }
                 case LeaderMessage.BatchPart part -> handleBatchPart(part);
+                case LeaderMessage.StoreVersion(int featureVersion) ->
+                    PeerStoreVersion.adoptVersion(context.store(), featureVersion);
             }
         }
 

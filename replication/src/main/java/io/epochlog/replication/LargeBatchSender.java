@@ -97,7 +97,7 @@ final class LargeBatchSender {
         int length = Math.min(partBytes, batch.remaining());
         LeaderMessage.PartitionData data =
                 current.subscription().createPartData(batch.slice(position, length), current.appendTimeMs());
-        connection.sendMessage(LeaderMessage.CODEC, new LeaderMessage.BatchPart(data, position, batch.limit()));
+        session.sendMessage(new LeaderMessage.BatchPart(data, position, batch.limit()));
         batch.position(position + length);
         inFlightCount++;
         session.sendProbe(() -> {

@@ -11,6 +11,7 @@ import io.epochlog.replication.protocol.FollowerMessage.FetchStart;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.replication.protocol.LeaderMessage.EpochAnswer;
 import io.epochlog.replication.protocol.ReusableResponse;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
@@ -54,6 +55,7 @@ final class LeaderSession {
     private long sentResponseCount;
     private long durableResponseCount;
     private long sentProbeSequence;
+    private int sentFeatureVersion;
     private final JoinGate joinGate;
     private boolean responseDue;
     private boolean followerDiskFull;
@@ -187,6 +189,7 @@ final class LeaderSession {
         if (reading != null) {
             connection.sendMessage(LeaderMessage.CODEC, new LeaderMessage.Clock(reading));
         }
+        announceFeatureVersion();
         response.setCounters(scheduler.getLiveBytes(), scheduler.getCatchUpBytes(), sentProbeSequence);
         connection.sendInPlace(response.getMaxEncodedBytes(), responseEncoder);
         response.clearContent();
@@ -201,14 +204,23 @@ final class LeaderSession {
         for (int position = 0; position < bytes.limit(); position += SNAPSHOT_PART_BYTES) {
             int length = Math.min(SNAPSHOT_PART_BYTES, bytes.limit() - position);
             boolean last = position + length == bytes.limit();
-            connection.sendMessage(
-                    LeaderMessage.CODEC,
-                    LeaderMessage.SnapshotPart.createPart(handle, bytes.slice(position, length), last));
+            sendMessage(LeaderMessage.SnapshotPart.createPart(handle, bytes.slice(position, length), last));
         }
     }
 
     void sendMessage(LeaderMessage message) {
+        announceFeatureVersion();
         connection.sendMessage(LeaderMessage.CODEC, message);
+    }
+
+    /** The follower's metadata can still lack the finalization of an upgrade. */
+    private void announceFeatureVersion() {
+        int featureVersion = context.store().getFeatureVersion();
+        if (featureVersion > sentFeatureVersion
+                && Math.min(featureVersion, connection.getProtocolVersion()) >= FeatureVersion.V4) {
+            sentFeatureVersion = featureVersion;
+            connection.sendMessage(LeaderMessage.CODEC, new LeaderMessage.StoreVersion(featureVersion));
+        }
     }
 
     void handleTick() {

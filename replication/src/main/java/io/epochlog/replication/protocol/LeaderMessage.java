@@ -68,6 +68,11 @@ public sealed interface LeaderMessage {
     @Since(4)
     record Compaction(int handle, CompactionState state) implements LeaderMessage {}
 
+    /** The feature version of the leader's store. It precedes all data that only a store of that version can keep. */
+    @WireTag(600)
+    @Since(4)
+    record StoreVersion(int featureVersion) implements LeaderMessage {}
+
     /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
     record EpochAnswer(int handle, List<LogPosition> epochEnds) {}
 

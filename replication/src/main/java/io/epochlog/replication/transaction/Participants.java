@@ -3,6 +3,7 @@ package io.epochlog.replication.transaction;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.MetadataRefresher;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
@@ -24,6 +25,7 @@ public final class Participants {
     private final ControllerChannel controller;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderFinder;
     private final TransactionChannel channel;
+    private final MetadataRefresher refresher;
     private final Metrics.Counter orphanCounter;
     private final Map<PartitionId, Participant> participants = new LinkedHashMap<>();
 
@@ -34,6 +36,7 @@ public final class Participants {
         this.controller = controller;
         this.leaderFinder = leaderFinder;
         loop = runtime.loop();
+        refresher = new MetadataRefresher(controller);
         channel = new TransactionChannel(runtime, controller, this::handleRequest);
         orphanCounter = runtime.metrics()
                 .createCounter(
@@ -59,10 +62,17 @@ public final class Participants {
 
     /** Appends {@code batch} once its coordinator has confirmed that the partition is part of an ongoing transaction. */
     public void submitBatch(PartitionLeader leader, TransactionalBatch batch) {
-        if (controller.getImage().getFeatureVersion() < FeatureVersion.V4) {
-            batch.callback().handleResult(AppendResult.Status.UNKNOWN_PRODUCER, -1, false);
-        } else {
+        if (isEnabled()) {
             getOrCreateParticipant(leader).submitBatch(batch);
+        } else {
+            // The coordinator can see the finalization before this broker does.
+            refresher.refreshMetadata(imageCurrent -> batch.callback()
+                    .handleResult(
+                            imageCurrent && !isEnabled()
+                                    ? AppendResult.Status.UNKNOWN_PRODUCER
+                                    : AppendResult.Status.NOT_ENOUGH_REPLICAS,
+                            -1,
+                            false));
         }
     }
 
@@ -81,9 +91,13 @@ public final class Participants {
                 });
     }
 
+    private boolean isEnabled() {
+        return controller.getImage().getFeatureVersion() >= FeatureVersion.V4;
+    }
+
     private void handleRequest(TransactionRequest request, Consumer<TransactionReply> callback) {
         PartitionLeader leader = leaderFinder.apply(request.partitionId());
-        if (leader != null && leader.isServing() && request instanceof TransactionRequest.End end) {
+        if (isEnabled() && leader != null && leader.isServing() && request instanceof TransactionRequest.End end) {
             getOrCreateParticipant(leader).endTransaction(end, callback);
         } else {
             callback.accept(TransactionReply.RETRY);
