@@ -19,10 +19,9 @@ final class HistoryRecorder implements Closeable {
     /** The consumer that has no group and never commits, so that its stalls are those of the partitions. */
     static final String TAIL_CLIENT = "tail";
 
-    /** The tail consumer and both groups. */
-    static final int READER_COUNT = 3;
+    /** The tail consumer and the three groups of a workload without transient members. */
+    static final int READER_COUNT = 4;
 
-    private static final List<String> GROUP_PROTOCOLS = List.of("classic", "consumer");
     private static final int PRODUCER_COUNT = 4;
     private static final long QUERY_INTERVAL_MS = 200;
     private static final long MEMBER_LIFETIME_NS = TimeUnit.SECONDS.toNanos(9);
@@ -106,25 +105,25 @@ final class HistoryRecorder implements Closeable {
                 () -> new RecordingConsumer(workload, history, TAIL_CLIENT)
                         .readPartitions(topic, Event.Type.FETCH, offsets -> isStopped || hasReachedEnd(offsets))));
         startQueries("observer", () -> observer.queryEndOffsets("observer"));
-        for (String protocol : GROUP_PROTOCOLS) {
-            startQueries(protocol + "/observer", () -> observer.queryCommittedOffsets(protocol, "observer"));
-            String client = protocol + "/permanent";
+        for (String groupName : workload.listGroupNames()) {
+            startQueries(groupName + "/observer", () -> observer.queryCommittedOffsets(groupName, "observer"));
+            String client = groupName + "/permanent";
             readerThreads.add(startClient(
                     client,
-                    () -> new RecordingConsumer(workload, history, client).consumeInGroup(protocol, () -> isStopped)));
+                    () -> new RecordingConsumer(workload, history, client).consumeInGroup(groupName, () -> isStopped)));
             if (workload.hasTransientMembers()) {
-                readerThreads.add(startClient(protocol + "/transient", () -> runTransientMembers(protocol)));
+                readerThreads.add(startClient(groupName + "/transient", () -> runTransientMembers(groupName)));
             }
         }
     }
 
     /** Joins and leaves repeatedly, so that the group resumes from its committed offsets during the faults. */
-    private void runTransientMembers(String protocol) {
+    private void runTransientMembers(String groupName) {
         for (int index = 0; !isStopped; index++) {
             long startNs = System.nanoTime();
-            new RecordingConsumer(workload, history, protocol + "/transient-" + index)
+            new RecordingConsumer(workload, history, groupName + "/transient-" + index)
                     .consumeInGroup(
-                            protocol,
+                            groupName,
                             () -> isStopped
                                     || (finalEndOffsets == null && System.nanoTime() - startNs > MEMBER_LIFETIME_NS));
         }
@@ -142,11 +141,11 @@ final class HistoryRecorder implements Closeable {
                         topic,
                         Event.Type.FINAL_READ,
                         offsets -> hasReachedEnd(offsets) || System.nanoTime() - deadlineNs > 0);
-        for (String protocol : GROUP_PROTOCOLS) {
-            while (observer.queryCommittedOffsets(protocol, "final")
+        for (String groupName : workload.listGroupNames()) {
+            while (observer.queryCommittedOffsets(groupName, "final")
                     .filter(this::hasReachedEnd)
                     .isEmpty()) {
-                waitForRetry(deadlineNs, "group " + protocol + " to commit the end offsets");
+                waitForRetry(deadlineNs, "group " + groupName + " to commit the end offsets");
             }
         }
         while (readerThreads.getFirst().isAlive()) {

@@ -39,15 +39,15 @@ record OffsetObserver(Workload workload, RecordedTopic topic, HistoryFile histor
     }
 
     /** Like {@link #queryEndOffsets}. A partition without a committed offset has offset 0. */
-    Optional<long[]> queryCommittedOffsets(String protocol, String observer)
+    Optional<long[]> queryCommittedOffsets(String groupName, String observer)
             throws InterruptedException, ExecutionException {
-        String client = protocol + "/" + observer;
+        String client = groupName + "/" + observer;
         List<TopicPartition> partitions = topic.listPartitions();
         history.appendEvent(Event.Type.QUERY, client, -1, -1);
         Map<TopicPartition, OffsetAndMetadata> committed;
         try {
             committed = admin.listConsumerGroupOffsets(
-                            RecordingConsumer.getGroupId(workload, protocol),
+                            RecordingConsumer.getGroupId(workload, groupName),
                             new ListConsumerGroupOffsetsOptions().timeoutMs(QUERY_TIMEOUT_MS))
                     .partitionsToOffsetAndMetadata()
                     .get();

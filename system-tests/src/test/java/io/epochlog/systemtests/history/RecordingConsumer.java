@@ -30,6 +30,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 final class RecordingConsumer {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
+    static final String AUTO_COMMIT_GROUP = "automatic";
     private static final long COMMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Workload workload;
@@ -64,15 +65,16 @@ final class RecordingConsumer {
         }
     }
 
-    /** Consumes and commits as a member of the group that uses {@code protocol}. */
-    void consumeInGroup(String protocol, BooleanSupplier isStopped) {
+    /** Consumes and commits as a member of the group {@code groupName}: a protocol, or {@link #AUTO_COMMIT_GROUP}. */
+    void consumeInGroup(String groupName, BooleanSupplier isStopped) {
+        boolean commitsAutomatically = groupName.equals(AUTO_COMMIT_GROUP);
+        String protocol = commitsAutomatically ? "classic" : groupName;
         Map<String, Object> config =
-                new HashMap<>(Map.of("group.id", getGroupId(workload, protocol), "group.protocol", protocol));
+                new HashMap<>(Map.of("group.id", getGroupId(workload, groupName), "group.protocol", protocol));
         if (protocol.equals("classic") && workload.hasTransientMembers()) {
             config.putAll(
                     Map.of("session.timeout.ms", 6_000, "heartbeat.interval.ms", 500, "max.poll.interval.ms", 20_000));
         }
-        boolean commitsAutomatically = protocol.equals("classic") && !workload.hasTransientMembers();
         if (commitsAutomatically) {
             config.putAll(Map.of(
                     "enable.auto.commit",
@@ -100,8 +102,8 @@ final class RecordingConsumer {
         }
     }
 
-    static String getGroupId(Workload workload, String protocol) {
-        return workload.topic() + "-" + protocol;
+    static String getGroupId(Workload workload, String groupName) {
+        return workload.topic() + "-" + groupName;
     }
 
     private ConsumerRebalanceListener createListener(KafkaConsumer<byte[], byte[]> consumer) {

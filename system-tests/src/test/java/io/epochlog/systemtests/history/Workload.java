@@ -3,6 +3,7 @@ package io.epochlog.systemtests.history;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -11,7 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * The parameters of one recording, and the client settings and record format that all its clients share.
  *
  * @param hasTransientMembers whether members join and leave, and give up partitions without committing. Otherwise each
- *     group has one member with the default timeouts, which receives every record exactly once, and the classic one commits
+ *     group has one member with the default timeouts, which receives every record exactly once, and a third group commits
  *     automatically.
  */
 record Workload(
@@ -53,5 +54,11 @@ record Workload(
                 record.leaderEpoch().orElse(-1),
                 ByteBuffer.wrap(record.key()).getLong(),
                 computeChecksum(record.key(), record.value()));
+    }
+
+    List<String> listGroupNames() {
+        return hasTransientMembers
+                ? List.of("classic", "consumer")
+                : List.of("classic", "consumer", RecordingConsumer.AUTO_COMMIT_GROUP);
     }
 }
