@@ -4,8 +4,11 @@ import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /** Changes users, ACLs and quotas, which the requesting broker has validated. Every operation is idempotent. */
 final class SecurityOperations {
@@ -16,6 +19,13 @@ final class SecurityOperations {
     static final int MAX_QUOTA_ENTITY_COUNT = 20_000;
 
     private SecurityOperations() {}
+
+    static void createDecoySecretIfAbsent(WriteBatch batch, RandomGenerator random) {
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V4
+                && batch.getImage().getSecurity().findDecoySecret() == null) {
+            batch.changeImage(new MetadataRecord.SetDecoySecret(new UUID(random.nextLong(), random.nextLong())));
+        }
+    }
 
     static void alterAcls(WriteBatch batch, ControllerRequest.AlterAcls request) {
         batch.countInputs(request.acls().size());
