@@ -94,9 +94,8 @@ public final class BenchRun {
                     admin.listEndOffsets();
                     progress.accept(String.format(
                             Locale.ROOT, "all partitions serve after %.1f s", (System.nanoTime() - startNanos) / 1e9));
-                } else {
-                    admin.awaitTopics();
                 }
+                context.verifier().declareStartOffsets(admin.listFirstOffsets());
                 selectUnaffectedPartitions(admin);
                 return runClients(admin);
             } catch (InterruptedException e) {
@@ -116,9 +115,7 @@ public final class BenchRun {
         }
         admin.checkPartitionCounts();
         long[] endOffsets = admin.listEndOffsets();
-        IntStream.range(0, endOffsets.length)
-                .filter(index -> endOffsets[index] > 0)
-                .forEach(index -> context.verifier().declareOffsetGap(index, 0, endOffsets[index]));
+        context.verifier().declareStartOffsets(endOffsets);
         admin.commitGroupOffsets(endOffsets);
         try {
             selectUnaffectedPartitions(admin);

@@ -86,16 +86,27 @@ public final class TopicAdmin implements AutoCloseable {
 
     /** Returns the end offsets by partition index, retrying until every partition has a leader that answers. */
     public long[] listEndOffsets() {
-        return listEndOffsets(0);
+        return listOffsets(0, OffsetSpec.latest());
     }
 
-    /** Waits until the last partition of each topic has a leader that answers. */
-    public void awaitTopics() {
-        listEndOffsets(Math.max(
-                0, workload.topology().partitionCount() - workload.topology().topicCount()));
+    /**
+     * Returns the offset at which each partition of the new topics starts, which is above 0 if a deleted topic may have had the
+     * name. It is equal within a topic, so this waits only until the last partition of each has a leader that answers.
+     */
+    public long[] listFirstOffsets() {
+        Workload.Topology topology = workload.topology();
+        int firstIndex = Math.max(0, topology.partitionCount() - topology.topicCount());
+        long[] offsets = listOffsets(firstIndex, OffsetSpec.earliest());
+        long[] offsetsByTopic = new long[topology.topicCount()];
+        for (int index = 0; index < offsets.length; index++) {
+            offsetsByTopic[topology.getTopicIndex(firstIndex + index)] = offsets[index];
+        }
+        return IntStream.range(0, topology.partitionCount())
+                .mapToLong(index -> offsetsByTopic[topology.getTopicIndex(index)])
+                .toArray();
     }
 
-    private long[] listEndOffsets(int firstPartitionIndex) {
+    private long[] listOffsets(int firstPartitionIndex, OffsetSpec spec) {
         Workload.Topology topology = workload.topology();
         List<TopicPartition> partitions = IntStream.range(firstPartitionIndex, topology.partitionCount())
                 .mapToObj(this::getTopicPartition)
@@ -104,7 +115,7 @@ public final class TopicAdmin implements AutoCloseable {
         // probing, and those of numbered topics have adjacent hash codes.
         Map<String, Map<TopicPartition, OffsetSpec>> requestsByTopic = partitions.stream()
                 .collect(Collectors.groupingBy(
-                        TopicPartition::topic, Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())));
+                        TopicPartition::topic, Collectors.toMap(partition -> partition, _ -> spec)));
         Map<TopicPartition, ListOffsetsResult.ListOffsetsResultInfo> offsets = new HashMap<>();
         long deadlineNanos = System.nanoTime() + OPERATION_TIMEOUT.toNanos();
         while (true) {
@@ -113,9 +124,7 @@ public final class TopicAdmin implements AutoCloseable {
                     Map<TopicPartition, OffsetSpec> request = requestsByTopic.get(topicName);
                     if (request != null) {
                         offsets.putAll(awaitResult(
-                                "list the end offsets",
-                                admin.listOffsets(request).all(),
-                                OPERATION_TIMEOUT));
+                                "list the offsets", admin.listOffsets(request).all(), OPERATION_TIMEOUT));
                         requestsByTopic.remove(topicName);
                     }
                 }

@@ -50,6 +50,15 @@ public final class Verifier {
         ledgers[partitionIndex].recordCommit(groupIndex, offset);
     }
 
+    /** Sets the offset of each partition's first record of this run. Call before any client starts, and alike on all shards. */
+    public void declareStartOffsets(long[] startOffsets) {
+        for (int index = 0; index < ledgers.length; index++) {
+            if (startOffsets[index] > 0) {
+                ledgers[index].declareOffsetGap(0, startOffsets[index]);
+            }
+        }
+    }
+
     /**
      * Accepts that a forced election removed the records from {@code startOffset} on, and that the next record has
      * {@code endOffset}. Call while the partition is unavailable: before any client can observe that record.

@@ -4,7 +4,6 @@ import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
 import io.epochlog.cli.OutputOptions;
 import io.epochlog.cli.Table;
-import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -138,11 +137,7 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
     /** Returns the results by partition index. Fails if the deletion of {@code topic} left them incomplete and without a difference. */
     private static List<PartitionVerifier.Result> verifyPartitions(ClusterView cluster, Topic topic) {
         var replicasByPartition = cluster.fetchReplicas(topic, ClusterView.selectPartitions(topic, null));
-        long maxOffset = replicasByPartition.values().stream()
-                .flatMap(replicas -> replicas.values().stream())
-                .mapToLong(ReplicaState::highWatermark)
-                .reduce(0, Math::max);
-        IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name(), maxOffset);
+        IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name());
         List<PartitionVerifier.Result> results = new ArrayList<>();
         replicasByPartition.forEach((index, replicas) -> results.add(new PartitionVerifier(
                         cluster,

@@ -182,14 +182,11 @@ final class ClusterView {
         }
     }
 
-    /** Returns the offset gaps of each of a topic's partitions. {@code maxOffset} is the highest offset of interest. */
-    IntFunction<OffsetGaps> fetchGaps(String topicName, long maxOffset) {
-        Map<Integer, OffsetGaps> gapsByPartition = GapQueries.mayFollowGap(maxOffset)
-                ? castResponse(
-                                transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeGaps(topicName)),
-                                OperatorResponse.TopicGaps.class)
-                        .gapsByPartition()
-                : Map.of();
+    /** Returns the offset gaps of each of a topic's partitions. */
+    IntFunction<OffsetGaps> fetchGaps(String topicName) {
+        Map<Integer, OffsetGaps> gapsByPartition = castResponse(
+                        sendToAnyBroker(new OperatorRequest.DescribeGaps(topicName)), OperatorResponse.TopicGaps.class)
+                .gapsByPartition();
         return index -> gapsByPartition.getOrDefault(index, OffsetGaps.NONE);
     }
 

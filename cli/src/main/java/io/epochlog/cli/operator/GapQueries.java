@@ -2,6 +2,7 @@ package io.epochlog.cli.operator;
 
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.OffsetGaps;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +15,8 @@ import org.apache.kafka.common.errors.AuthorizationException;
 
 /**
  * Supplies the offset gaps of forced elections to commands that count records. The request needs the DESCRIBE permission on
- * the cluster, so it is sent only for a topic with an offset that may follow a gap.
+ * the cluster, so it is sent only for a topic with an offset that may follow one. Clients see no offset below a
+ * recreated topic's first offset, so its gap changes no difference.
  */
 public final class GapQueries {
     private final ConnectionOptions connection;
@@ -29,19 +31,13 @@ public final class GapQueries {
                 offsets.forEach((partition, offset) -> maxOffsetsByTopic.merge(partition.topic(), offset, Math::max)));
     }
 
-    /** One gap batch spans this many offsets. */
-    static boolean mayFollowGap(long offset) {
-        return offset >= Integer.MAX_VALUE;
-    }
-
     public OffsetGaps fetchGaps(TopicPartition partition) {
         long maxOffset = maxOffsetsByTopic.getOrDefault(partition.topic(), 0L);
-        return mayFollowGap(maxOffset)
+        return maxOffset >= OffsetGap.OFFSET_INCREMENT
                 ? gapsByTopic
                         .computeIfAbsent(
                                 partition.topic(),
-                                name -> ClusterView.queryCluster(
-                                        connection, cluster -> cluster.fetchGaps(name, maxOffset)))
+                                name -> ClusterView.queryCluster(connection, cluster -> cluster.fetchGaps(name)))
                         .apply(partition.partition())
                 : OffsetGaps.NONE;
     }

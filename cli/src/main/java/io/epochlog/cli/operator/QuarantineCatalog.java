@@ -104,7 +104,10 @@ final class QuarantineCatalog {
                     .filter(index -> topic.partitions().get(index).lastForcedEpoch() >= 0
                             || !listFiles(topic, index).isEmpty())
                     .toList();
-            IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name(), indexes.isEmpty() ? 0 : Long.MAX_VALUE);
+            if (indexes.isEmpty()) {
+                return;
+            }
+            IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name());
             for (int index : indexes) {
                 if (topic.partitions().get(index).lastForcedEpoch() >= 0) {
                     splitSharedFiles(splitter);

@@ -69,9 +69,10 @@ final class QuarantineListCommand implements Callable<Integer> {
             List<AffectedGroup> groups) {
         String formatText() {
             StringJoiner lines = new StringJoiner("\n  ").add(topic + "-" + partition);
-            gaps.forEach(gap ->
-                    lines.add("the forced election of epoch %d ended the log at offset %d; new records start at %d"
-                            .formatted(gap.epoch(), gap.startOffset(), gap.endOffset())));
+            listElectionGaps()
+                    .forEach(gap -> lines.add(
+                            "the forced election of epoch %d ended the log at offset %d; new records start at %d"
+                                    .formatted(gap.epoch(), gap.startOffset(), gap.endOffset())));
             removedRanges.forEach(range -> lines.add("removed: %d:[%d,%d), %d records"
                     .formatted(
                             range.epoch(),
@@ -90,17 +91,21 @@ final class QuarantineListCommand implements Callable<Integer> {
             return lines.toString();
         }
 
+        private List<OffsetGap> listElectionGaps() {
+            return gaps.stream().filter(gap -> !gap.isInitial()).toList();
+        }
+
         void addGroup(String groupId, long committedOffset) {
             OffsetGaps allGaps = new OffsetGaps(gaps);
             GroupPosition position;
-            if (gaps.isEmpty()) {
+            if (listElectionGaps().isEmpty()) {
                 position = GroupPosition.UNKNOWN;
             } else if (allGaps.isDiverged(committedOffset)) {
                 position = GroupPosition.DIVERGED;
             } else if (allGaps.skipForward(committedOffset) > committedOffset) {
                 position = GroupPosition.AT_GAP;
             } else {
-                position = committedOffset < gaps.getFirst().endOffset()
+                position = committedOffset < listElectionGaps().getFirst().endOffset()
                         ? GroupPosition.BEFORE_GAP
                         : GroupPosition.AFTER_GAP;
             }

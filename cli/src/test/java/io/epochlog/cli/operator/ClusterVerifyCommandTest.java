@@ -6,6 +6,8 @@ import io.epochlog.cli.OutputOptions;
 import io.epochlog.cli.operator.ClusterVerifyCommand.Report;
 import io.epochlog.cli.operator.ClusterVerifyCommand.Status;
 import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.OffsetGaps;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,13 @@ class ClusterVerifyCommandTest {
         cluster.logs.get(2).highWatermark = 2_700;
         cluster.logs.get(2).endOffset = 2_700;
         assertThat(verifyCluster().status()).isEqualTo(Status.IDENTICAL);
+    }
+
+    @Test
+    void countsNoRecordsBelowFirstOffsetOfRecreatedTopic() {
+        cluster.gaps = new OffsetGaps(List.of(OffsetGap.createInitialGap(1, 300)));
+
+        assertThat(verifyCluster().comparedRecordCount()).isEqualTo(2_700);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -31,6 +32,7 @@ final class InMemoryCluster implements OperatorTransport {
     final Map<Integer, Log> logs = new TreeMap<>();
     final Set<Integer> unreachableBrokerIds = new HashSet<>();
     List<Integer> diskFullBrokerIds = List.of();
+    OffsetGaps gaps = OffsetGaps.NONE;
     boolean writable = true;
     final Set<Integer> staleBrokerIds = new HashSet<>();
     Runnable checksumHook = () -> {};
@@ -103,6 +105,7 @@ final class InMemoryCluster implements OperatorTransport {
                 new OperatorResponse.Controllers(100, List.of(100), List.of(), diskFullBrokerIds, false);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
+            case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));
             case OperatorRequest.ChecksumRange range -> computeChecksum(log, range);
             default -> new OperatorResponse.Failure("unexpected request=" + request);
         };
