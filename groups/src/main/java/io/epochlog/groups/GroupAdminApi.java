@@ -33,8 +33,10 @@ final class GroupAdminApi {
     private static final int FIRST_DESCRIBE_ERROR_MESSAGE_VERSION = 6;
 
     private final ShardRouter router;
+    private final ClusterListing clusterListing;
 
-    GroupAdminApi(ShardRouter router) {
+    GroupAdminApi(ShardRouter router, ClusterListing clusterListing) {
+        this.clusterListing = clusterListing;
         this.router = router;
     }
 
@@ -44,17 +46,21 @@ final class GroupAdminApi {
             callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             return;
         }
-        if (version > 0 && router.hasLostPartitionBeforeLoad()) {
-            // After the other errors, a client repeats only this broker's request. This one fails its whole listing.
-            callback.accept(new ListGroupsResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
-            return;
-        }
         Predicate<String> states = createFilter(request.statesFilter());
         Predicate<String> types = createFilter(request.typesFilter());
         Consumer<ListGroupsResponseData> onListing =
                 listing -> callback.accept(listing.setGroups(listing.groups().stream()
                         .filter(group -> states.test(group.groupState()) && types.test(group.groupType()))
                         .toList()));
+        if (client.acceptsClusterListing() && clusterListing.isGatheringBroker()) {
+            clusterListing.gatherGroups(onListing);
+            return;
+        }
+        if (version > 0 && router.hasLostPartitionBeforeLoad()) {
+            // After the other errors, a client repeats only this broker's request. This one fails its whole listing.
+            callback.accept(new ListGroupsResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
+            return;
+        }
         Responses.<OffsetsPartition, ListGroupsResponseData>gatherResponses(
                 router.listLedPartitions(),
                 (partition, onResponse) -> partition.submitRequest(new PendingRequest<ListGroupsResponseData>(

@@ -12,4 +12,7 @@ public interface GroupClient {
 
     /** Returns whether the client reports a group once if several brokers list it. */
     boolean mergesListings();
+
+    /** Like {@link #mergesListings}, but false if applications take the broker that lists a group for its coordinator. */
+    boolean acceptsClusterListing();
 }

@@ -58,7 +58,7 @@ public final class GroupCoordinator implements GroupService {
         consumerGroups = new ConsumerGroupApi(runtime.random(), router);
         offsetCommits = new OffsetCommitApi(router);
         offsetFetches = new OffsetFetchApi(controller, router);
-        admin = new GroupAdminApi(router);
+        admin = new GroupAdminApi(router, new ClusterListing(runtime, controller, router));
         controller.addMetadataListener(router::handleMetadata);
         replicas.addLeadershipListener(router::handleLeadership);
     }

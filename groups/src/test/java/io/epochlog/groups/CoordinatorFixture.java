@@ -185,7 +185,18 @@ final class CoordinatorFixture {
                 new MetadataRecord.PutPartition(
                         new PartitionId(
                                 image.findTopic(Topic.OFFSETS_TOPIC_NAME).id(), 0),
-                        createPartition(successor))));
+                        new PartitionState(
+                                List.of(2, 1),
+                                List.of(),
+                                successor,
+                                0,
+                                0,
+                                List.of(successor, BROKER),
+                                null,
+                                -1,
+                                -1,
+                                0,
+                                List.of()))));
     }
 
     /** Replaces the process. No request may be pending. */
@@ -285,6 +296,10 @@ final class CoordinatorFixture {
             abandonmentNanos = arrivalNanos;
             callback.accept(true);
         });
+    }
+
+    public boolean acceptsClusterListing() {
+        return clientMergesListings;
     }
 
     public boolean mergesListings() {

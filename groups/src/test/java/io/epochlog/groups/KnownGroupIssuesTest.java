@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.common.Uuid;
@@ -86,8 +87,8 @@ class KnownGroupIssuesTest {
 
     /** The other broker has answered before the move. The client repeats only this broker's request, after an outage. */
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void completesOrRefusesListingThatIsRetriedLongAfterMove() {
+        fixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
         client.commitOffset(1, 0);
         assertThat(fixture.listGroups()).hasSize(1);
         fixture.moveLeadershipToOtherBroker();
@@ -96,6 +97,14 @@ class KnownGroupIssuesTest {
         ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
 
         assertPromise(response.errorCode() != 0 || !response.groups().isEmpty(), "no broker has listed group=billing");
+    }
+
+    /** Such a client would report each group once for every complete listing. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void completesOrRefusesLateListingOfClientThatDoesNotMergeListings() {
+        fixture.clientMergesListings = false;
+        completesOrRefusesListingThatIsRetriedLongAfterMove();
     }
 
     private static void assertPromise(boolean holds, String violation) {

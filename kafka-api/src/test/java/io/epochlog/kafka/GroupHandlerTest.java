@@ -80,14 +80,6 @@ class GroupHandlerTest {
         assertThat(listGroups(connectDuringCoordinatorRestart("librdkafka"), 0)).isEqualTo(Errors.NONE);
     }
 
-    /** Its admin client neither refreshes its brokers after an error nor survives a disconnect. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void failsListingOfKafkaPythonThatLacksReturnedCoordinator() {
-        assertThat(listGroups(connectDuringCoordinatorRestart("kafka-python")))
-                .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
-    }
-
     /** A librdkafka consumer repeats the request after a disconnect, and never reads its partitions after these errors. */
     @ParameterizedTest
     @CsvSource({

@@ -48,6 +48,11 @@ public final class ClientLibrary {
         return String.valueOf(clientId).startsWith("kafka-python");
     }
 
+    /** The default client ID of its admin client has the version. */
+    boolean isKafkaPythonBelowVersion3() {
+        return String.valueOf(clientId).matches("kafka-python-[12]\\..*");
+    }
+
     /** Returns whether ApiVersions or a default client ID has named a library other than aiokafka, which sends no name. */
     boolean isLibraryIdentified() {
         return hasSoftwareName || isSaramaClient() || isKafkaPython();

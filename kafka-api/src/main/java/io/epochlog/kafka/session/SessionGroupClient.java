@@ -47,9 +47,13 @@ public final class SessionGroupClient implements GroupClient {
 
     @Override
     public boolean mergesListings() {
-        return session.getLibrary().isJavaClient()
-                || session.getLibrary().isSaramaClient()
-                || session.getLibrary().isKafkaPython();
+        return acceptsClusterListing() || session.getLibrary().isSaramaClient();
+    }
+
+    /** Lag exporters that use sarama describe each group at the broker that listed it. */
+    @Override
+    public boolean acceptsClusterListing() {
+        return session.getLibrary().isJavaClient() || session.getLibrary().isKafkaPythonBelowVersion3();
     }
 
     /** Call when a request arrives while no other is unanswered. */

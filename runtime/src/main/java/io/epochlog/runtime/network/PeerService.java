@@ -17,5 +17,7 @@ public enum PeerService {
     /** Broker to broker: the requests between transaction coordinators and partition leaders. */
     TRANSACTION,
     /** Broker to broker: the requests between group coordinators and the leaders that expire records. */
-    RETENTION
+    RETENTION,
+    /** Broker to broker: the groups of an offsets partition. */
+    GROUP_LISTING
 }

@@ -58,6 +58,7 @@ final class KafkaTestClient implements ClientConnection {
     private final ClientSession session;
     private final Deque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final Deque<ByteBuffer> responses = new ArrayDeque<>();
+    String clientId = "scenario";
     private int nextCorrelationId;
     private boolean closed;
 
@@ -309,7 +310,7 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     void sendRequest(ApiMessage request, int version) {
-        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "scenario", nextCorrelationId++);
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, clientId, nextCorrelationId++);
         decoders.add(encoded.decoder());
         loop.execute(session.decodeRequest(encoded.payload()));
     }

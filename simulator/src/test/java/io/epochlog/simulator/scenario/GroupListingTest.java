@@ -1,0 +1,70 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** ListGroups for clients that ask only some brokers, or ask them before and after a coordinator's move. */
+final class GroupListingTest {
+    private final ClusterScenario scenario = new ClusterScenario();
+    private int coordinatorId;
+
+    @BeforeEach
+    void createGroup() {
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        coordinatorId = scenario.connectClient(A).findCoordinatorId();
+        assertThat(scenario.connectClient(coordinatorId).commitGroupOffset(0)).isEqualTo("committed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"apache-kafka-java", "kafka-python-2.3.0"})
+    void eachBrokerListsAllGroupsOrFailsWhileCoordinatorIsReplaced(String softwareName) {
+        List<String> results = new ArrayList<>();
+        for (int round = 0; round < 100; round++) {
+            if (round == 1) {
+                scenario.getNode(coordinatorId).pause();
+            }
+            results.add(listGroups((coordinatorId + 1) % 3, softwareName));
+            results.add(listGroups((coordinatorId + 2) % 3, softwareName));
+            scenario.runForMs(20);
+        }
+
+        assertThat(results)
+                .startsWith("[billing]", "[billing]", "COORDINATOR_LOAD_IN_PROGRESS")
+                .endsWith("[billing]", "[billing]")
+                .isSubsetOf("[billing]", "COORDINATOR_LOAD_IN_PROGRESS", "COORDINATOR_NOT_AVAILABLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"librdkafka", "sarama", "kafka-python-3.0.0"})
+    void otherClientsGetEachGroupOnlyFromItsCoordinator(String softwareName) {
+        assertThat(List.of(A, B, C))
+                .extracting(brokerId -> listGroups(brokerId, softwareName))
+                .containsExactlyInAnyOrder("[billing]", "[]", "[]");
+    }
+
+    private String listGroups(int brokerId, String softwareName) {
+        KafkaTestClient client = scenario.connectClient(brokerId);
+        client.clientId = softwareName;
+        client.sendSoftwareName(softwareName);
+        var response = (ListGroupsResponseData) client.callApi(new ListGroupsRequestData(), 5);
+        client.close();
+        return response.errorCode() != 0
+                ? Errors.forCode(response.errorCode()).name()
+                : response.groups().stream()
+                        .map(ListGroupsResponseData.ListedGroup::groupId)
+                        .toList()
+                        .toString();
+    }
+}
