@@ -234,6 +234,12 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
         return gaps;
     }
 
+    /** Each replica applies a compaction of the offsets log at its own time. As in Kafka, none moves the earliest offset. */
+    @Override
+    public long getEarliestOffset() {
+        return internal ? 0 : PartitionLeader.super.getEarliestOffset();
+    }
+
     @Override
     public void requestNextEpoch() {
         if (epochCommitted && !ended) {
@@ -561,7 +567,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
 
     /** Stock clients skip to the log end on epoch -1, so "nothing in common" is reported as an empty first epoch. */
     private LogPosition adaptDivergence(LogPosition divergence, int consumerEpoch) {
-        return divergence.epoch() >= 0
+        return divergence.epoch() >= 0 && !gaps.isPredecessorEpoch(consumerEpoch)
                 ? new LogPosition(divergence.epoch(), gaps.skipBackward(divergence.offset()))
                 : new LogPosition(Math.max(0, consumerEpoch), 0);
     }

@@ -59,6 +59,9 @@ enum Mutation {
             Patch.replaceCall(
                     "replication.MedianClock#subtractRecentJumpsMs -> ceilingEntry",
                     (code, _) -> code.pop2().aconst_null())),
+    R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK(
+            "reuses an offset",
+            Patch.renameCall("replication.ReplicaSet#reportDeletedEnd -> getLogEndOffset", "getHighWatermark")),
     R16_RESTORED_CONTROLLERS_ACT(
             Patch.overrideResult("controller.protocol.MetadataReport#refusesImage -> equals", false),
             Patch.replaceCall(

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica of the offsets log has the log start of a compaction, but not the copy that follows it. */
 final class RebuildingOffsetsLogTest {
@@ -206,7 +205,6 @@ final class RebuildingOffsetsLogTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void earliestOffsetDoesNotDecreaseInAFailoverAfterACompaction() {
         long compactedOffset = Scenario.runSetUp(() -> {
             compactPastOffset(0);
