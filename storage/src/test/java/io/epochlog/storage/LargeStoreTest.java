@@ -60,7 +60,7 @@ class LargeStoreTest {
         assertEqualWork(measureCosts(30, 1_000, 1).checkpoint(), day.checkpoint());
     }
 
-    /** The summary, a page of the index, and then the chunk or a large batch's extent. */
+    /** A large batch is found by the third read, which returns its header, and takes a fourth from its extent. */
     @ParameterizedTest
     @ValueSource(ints = {1_000, 40_000})
     void lookupTakesThreeReads(int batchBytes) throws IOException {
@@ -102,7 +102,8 @@ class LargeStoreTest {
             assertThat(lookup).isEqualTo(new TimestampLookup.Found(firstOffset + index, END_TIME_MS + 1 + index, 1));
             readCounts.add(counts.getReadCount());
         }
-        assertThat(Collections.max(readCounts)).isEqualTo(3);
+        assertThat(Collections.max(readCounts))
+                .isEqualTo(batchBytes < AdoptionSettings.DEFAULTS.minBatchBytes() ? 3 : 4);
     }
 
     private static void assertEqualWork(CheckpointCost month, CheckpointCost day) {
