@@ -2,6 +2,7 @@ package io.epochlog.cli;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -46,8 +47,10 @@ record DumpedBatch(
     }
 
     static DumpedBatch createFrom(@Nullable PartitionId partitionId, ByteBuffer bytes, boolean includesRecords) {
-        RecordBatch batch =
-                MemoryRecords.readableRecords(bytes).batches().iterator().next();
+        RecordBatch batch = MemoryRecords.readableRecords(RetryEvidence.toPlainBatches(bytes))
+                .batches()
+                .iterator()
+                .next();
         TransactionBatches.Kind kind = TransactionBatches.getKind(bytes, 0);
         return new DumpedBatch(
                 partitionId == null ? null : partitionId.toString(),

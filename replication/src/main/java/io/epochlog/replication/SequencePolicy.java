@@ -4,6 +4,7 @@ import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.SequenceCheck;
 import io.epochlog.storage.TransactionBatches;
 import io.epochlog.storage.TransactionRange;
@@ -210,6 +211,9 @@ final class SequencePolicy {
         if (!(check instanceof SequenceCheck.Next || check instanceof SequenceCheck.Gap)
                 || (attempt.waiting().match() instanceof BatchMatch.Absent(boolean sequenceReused) && sequenceReused)) {
             state.markSequenceReused();
+        }
+        if (check instanceof SequenceCheck.Gap && leader.getConfig().isCompacted()) {
+            RetryEvidence.markSequenceGap(bytes.slice());
         }
         state.setConnection(connectionId, leader.getLog().getLogEndOffset());
         state.markDecided(Long.MAX_VALUE);

@@ -49,7 +49,8 @@ public record BatchCopy(ByteBuffer bytes, long appendTimeMs, Evidence evidence) 
 
     /** Returns whether, by the headers, compaction can have turned {@code other}, which overlaps this batch, into it. */
     public boolean mayBeCompactionOf(BatchCopy other) {
-        boolean rewritten = (BatchHeader.lacksRecords(bytes, 0) && !GapBatches.isGapBatch(bytes, 0))
+        boolean rewritten = RetryEvidence.isRetriable(bytes, 0) != RetryEvidence.isRetriable(other.bytes, 0)
+                || (BatchHeader.lacksRecords(bytes, 0) && !GapBatches.isGapBatch(bytes, 0))
                 || (TransactionBatches.isTransactional(other.bytes, 0)
                         && !TransactionBatches.isTransactional(bytes, 0));
         return FillerBatches.isFiller(bytes, 0)

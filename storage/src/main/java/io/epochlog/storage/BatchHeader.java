@@ -47,6 +47,10 @@ public final class BatchHeader {
         return getBaseOffset(buffer, position) + getOffsetCount(buffer, position);
     }
 
+    public static int getAttributes(ByteBuffer buffer, int position) {
+        return buffer.getShort(position + ATTRIBUTES_POSITION);
+    }
+
     public static int getCompressionId(ByteBuffer buffer, int position) {
         return buffer.getShort(position + ATTRIBUTES_POSITION) & COMPRESSION_MASK;
     }
@@ -135,11 +139,16 @@ public final class BatchHeader {
     /** Sets the fields that depend on the records of {@code batch}, which fills its buffer, including its length and CRC. */
     public static void describeRecords(
             ByteBuffer batch, int attributes, long baseTimestampMs, long maxTimestampMs, int recordCount) {
-        batch.putInt(LENGTH_POSITION, batch.limit() - LEADER_EPOCH_POSITION)
-                .putShort(ATTRIBUTES_POSITION, (short) attributes)
-                .putLong(BASE_TIMESTAMP_POSITION, baseTimestampMs)
+        batch.putLong(BASE_TIMESTAMP_POSITION, baseTimestampMs)
                 .putLong(MAX_TIMESTAMP_POSITION, maxTimestampMs)
                 .putInt(RECORD_COUNT_POSITION, recordCount);
+        setAttributes(batch, attributes);
+    }
+
+    /** Sets the attributes of {@code batch}, which fills its buffer, and updates its length and CRC. */
+    static void setAttributes(ByteBuffer batch, int attributes) {
+        batch.putInt(LENGTH_POSITION, batch.limit() - LEADER_EPOCH_POSITION)
+                .putShort(ATTRIBUTES_POSITION, (short) attributes);
         batch.putInt(CHECKSUM_POSITION, batch.getInt(CHECKSUM_POSITION) ^ computeChecksumDifference(batch));
     }
 

@@ -67,8 +67,9 @@ public final class RecordCursor implements Closeable {
     @SuppressWarnings("ByteBufferBackingArray")
     public void openBatch(ByteBuffer batch) throws RecordFormatException {
         baseTimestampMs = BatchHeader.getBaseTimestampMs(batch, batch.position());
+        int sizeBytes = batch.remaining() - RetryEvidence.getTrailerBytes(batch, batch.position());
         if (isCompressed(batch)) {
-            source = openSource(batch.slice(), codecBuffers, maxDecompressedBytes);
+            source = openSource(batch.slice(batch.position(), sizeBytes), codecBuffers, maxDecompressedBytes);
             bytes = buffer;
             position = 0;
             limit = 0;
@@ -76,7 +77,7 @@ public final class RecordCursor implements Closeable {
             source = null;
             bytes = batch.array();
             position = batch.arrayOffset() + batch.position() + BatchHeader.SIZE_BYTES;
-            limit = batch.arrayOffset() + batch.limit();
+            limit = batch.arrayOffset() + batch.position() + sizeBytes;
         }
         bufferPosition = -position;
     }

@@ -2,9 +2,14 @@ package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.storage.producer.DroppedTimestamps;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +45,48 @@ final class CompactedRepairTest {
         source.expireTombstones();
         target.fixture().disk.delete(target.fixture().listFiles(".segment").getLast());
         assertThat(target.awaitRecords()).containsExactly("1:kept=1", "15:p=last");
+    }
+
+    /** P4: retention can drop the discarded range before its repair. */
+    @Test
+    void discardedPrefixKeepsItsTimestampBound() throws IOException {
+        source.compactLog();
+        source.expireTombstones();
+        target.fixture().disk.delete(target.fixture().listFiles(".segment").getLast());
+        assertThat(target.readRecords()).isNull();
+        target.fixture().waitUntil(() -> target.getState().horizon() > 0);
+        replicas.unreachableIndexes.add(1);
+        target.fixture().forceCheckpoint();
+        assertThat(target.fixture().getCount("repaired_bytes")).isZero();
+        assertThat(target.fixture()
+                        .loadDirectory()
+                        .getState()
+                        .findLog(StoreFixture.PARTITION)
+                        .getStoredLog()
+                        .computeTimestampsBelow(16))
+                .isNotNull()
+                .returns(15L, DroppedTimestamps::maxMs);
+    }
+
+    @Test
+    void repairBringsDigestsOfRemovedRecords() throws IOException {
+        SimpleRecord[] records = target.parseRecords("a=1");
+        for (KeyedLog log : List.of(target, source)) {
+            log.commitBatch(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, records)
+                    .buffer());
+            log.commitRecords("a=2");
+            log.compactLog();
+        }
+        for (String path : target.fixture().listFiles(".segment")) {
+            target.fixture().disk.delete(path);
+        }
+        assertThat(target.awaitRecords()).endsWith("15:p=last", "17:a=2");
+        ByteBuffer retry = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, records)
+                .buffer();
+        assertThat(target.fixture()
+                        .<BatchMatch>awaitResult(
+                                callback -> target.getLog().matchBatch(retry, 0, TimestampEvidence.NONE, callback)))
+                .isEqualTo(new BatchMatch.Stored(16, 17));
     }
 
     @Test

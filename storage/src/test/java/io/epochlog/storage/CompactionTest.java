@@ -113,8 +113,8 @@ final class CompactionTest {
         List<ByteBuffer> batches = fixture.readLog(log.getLog());
         assertThat(batches)
                 .extracting(batch -> BatchHeader.getFirstSequence(batch, 0))
-                .hasSize(18)
-                .startsWith(-1, 24)
+                .hasSize(19)
+                .startsWith(0, -1, 24)
                 .endsWith(39, -1);
         KeyedLog copy = new KeyedLog(StoreFixture.startStore(2));
         batches.forEach(copy::commitBatch);
@@ -124,8 +124,7 @@ final class CompactionTest {
             assertThat(replica.fixture()
                             .<BatchMatch>awaitResult(callback ->
                                     replica.getLog().matchBatch(sent.get(24), 0, TimestampEvidence.NONE, callback)))
-                    .as("a retry of a compacted batch, for which there is no proof")
-                    .isEqualTo(new BatchMatch.Conflict(false));
+                    .isEqualTo(new BatchMatch.Stored(24, 25));
             assertThat(replica.fixture()
                             .<BatchMatch>awaitResult(callback ->
                                     replica.getLog().matchBatch(sent.get(23), 0, TimestampEvidence.NONE, callback)))

@@ -80,8 +80,10 @@ record KeyedLog(StoreFixture fixture) {
         List<String> records = new ArrayList<>();
         long nextOffset = -1;
         for (ByteBuffer bytes : fixture.readLog(getLog())) {
-            RecordBatch batch =
-                    MemoryRecords.readableRecords(bytes).batches().iterator().next();
+            RecordBatch batch = MemoryRecords.readableRecords(RetryEvidence.toPlainBatches(bytes))
+                    .batches()
+                    .iterator()
+                    .next();
             batch.ensureValid();
             assertThat(nextOffset).isIn(-1L, batch.baseOffset());
             nextOffset = batch.nextOffset();

@@ -23,7 +23,7 @@ final class RewrittenBatchMatchTest {
     void retryOfPartlyCompactedBatchIsNotAppendedAgain() {
         commitAndRemoveFirstRecord();
 
-        assertThat(matchBatch(createBatch(0, "a", "b"))).isEqualTo(CONFLICT);
+        assertThat(matchBatch(createBatch(0, "a", "b"))).isEqualTo(new BatchMatch.Stored(0, 2));
     }
 
     @Test
@@ -34,14 +34,14 @@ final class RewrittenBatchMatchTest {
     }
 
     @Test
-    void partlyCompactedBatchLeavesNoDigest() {
+    void partlyCompactedBatchLeavesDigestOfItsOriginalRecords() {
         commitAndRemoveFirstRecord();
         log.getLog().advanceLogStart(3);
         fixture.evictCache();
         fixture.forceCheckpoint();
         fixture.waitUntil(() -> fixture.listFiles(".segment").isEmpty());
 
-        assertThat(matchBatch(createBatch(0, "a", "b"))).isEqualTo(CONFLICT);
+        assertThat(matchBatch(createBatch(0, "a", "b"))).isEqualTo(new BatchMatch.Stored(0, 2));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.epochlog.cli.operator;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.RetryEvidence;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -43,7 +44,7 @@ record RemovedBatch(
     }
 
     static RecordBatch decodeBatch(ByteBuffer batch) {
-        return MemoryRecords.readableRecords(batch.duplicate())
+        return MemoryRecords.readableRecords(RetryEvidence.toPlainBatches(batch))
                 .batches()
                 .iterator()
                 .next();

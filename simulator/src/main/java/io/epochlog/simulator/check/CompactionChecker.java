@@ -6,6 +6,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.GapBatches;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.TransactionBatches;
 import io.epochlog.storage.file.FileIo;
 import java.nio.ByteBuffer;
@@ -201,8 +202,8 @@ public final class CompactionChecker {
 
     private static List<Entry> listEntries(ByteBuffer batches) {
         List<Entry> entries = new ArrayList<>();
-        for (RecordBatch batch :
-                MemoryRecords.readableRecords(batches.duplicate()).batches()) {
+        for (RecordBatch batch : MemoryRecords.readableRecords(RetryEvidence.toPlainBatches(batches))
+                .batches()) {
             boolean marker = batch.isControlBatch();
             for (Record record : batch) {
                 entries.add(new Entry(

@@ -73,7 +73,6 @@ final class ConflictCheck {
         LongPredicate isStored = isUncommitted.or(
                 recordId -> committed.findOffset(recordId) >= 0 || mayBeBelow(recordId, committed.getEndOffset()));
         return needsDeletedRecords(batch)
-                || needsCompactedRecords(batch)
                 || sentBatches.stream().anyMatch(other -> conflictsWith(batch, other, isStored));
     }
 
@@ -94,17 +93,6 @@ final class ConflictCheck {
             }
         }
         return false;
-    }
-
-    /** Compaction leaves a batch's sequences and highest timestamp, but no digest. */
-    boolean needsCompactedRecords(SentBatch batch) {
-        long point = committed.getCompaction().getHighestPoint();
-        return point > 0
-                && sentBatches.stream()
-                        .anyMatch(other -> mayBeBelow(other.recordIds().getFirst(), point)
-                                && (batch.sharesSequencesWith(other)
-                                        || (other.epoch() < batch.epoch()
-                                                && other.maxTimestampMs() >= batch.minTimestampMs())));
     }
 
     private boolean mayHaveDeletedTimestamp(SentBatch batch) {

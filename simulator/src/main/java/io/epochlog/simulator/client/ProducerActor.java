@@ -244,10 +244,6 @@ public final class ProducerActor extends ClientActor {
 
     /** Returns whether docs/producers.md lists the case as one in which the log can lack the evidence for any batch. */
     private boolean mayFailUntilRestart(PendingBatch failed) {
-        // Remove this case once compacted batches have digests: a producer that reuses their sequences fails for good.
-        if (conflicts.needsCompactedRecords(failed.numbering)) {
-            return true;
-        }
         return conflicts.needsDeletedRecords(failed.numbering)
                 && (!startedAtVersion3 || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING);
     }

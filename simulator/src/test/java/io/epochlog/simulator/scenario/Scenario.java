@@ -10,6 +10,7 @@ import io.epochlog.replication.PartitionLeader;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.nio.ByteBuffer;
@@ -179,8 +180,8 @@ abstract class Scenario {
             assertThat(results.getFirst().remaining())
                     .as("bytes at offset=%d", offset)
                     .isPositive();
-            for (RecordBatch batch :
-                    MemoryRecords.readableRecords(results.getFirst()).batches()) {
+            for (RecordBatch batch : MemoryRecords.readableRecords(RetryEvidence.toPlainBatches(results.getFirst()))
+                    .batches()) {
                 batch.ensureValid();
                 assertThat(offset)
                         .isBetween(batch.baseOffset(), batches.isEmpty() ? batch.lastOffset() : batch.baseOffset());

@@ -6,8 +6,10 @@ import io.epochlog.storage.FillerBatches;
 import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.TransactionBatches;
 import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.producer.RecordDigests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -20,28 +22,25 @@ import org.jspecify.annotations.Nullable;
  * filters any batch below their end. Confined to the producer worker.
  */
 final class BatchFilter implements AutoCloseable {
-    /** A producer takes five times the memory of a key, and that in the heap. */
-    private static final int KEYS_PER_PRODUCER = 64;
+    /** A producer takes up to 3 KB of the heap. */
+    private static final int KEYS_PER_PRODUCER = 256;
 
     private static final int MIN_PRODUCER_COUNT = 4;
 
     private final KeyHasher key = new KeyHasher();
     private final RecordCursor cursor =
             new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], BufferSupplier.create(), Integer.MAX_VALUE);
-    private final LatestBatches latestBatches = new LatestBatches();
+    private final RetriableBatches retriableBatches;
     private final int maxKeyCount;
     private final int maxProducerCount;
     private final long horizon;
     private @Nullable KeyOffsetMap latestOffsets;
 
-    BatchFilter(CompactionState state, int keyLimit) {
+    BatchFilter(CompactionState state, int keyLimit, RetriableBatches retriableBatches) {
+        this.retriableBatches = retriableBatches;
         maxKeyCount = (int) Math.min(keyLimit, state.point() - state.cleanedOffset());
         maxProducerCount = Math.max(MIN_PRODUCER_COUNT, keyLimit / KEYS_PER_PRODUCER);
         horizon = state.horizon();
-    }
-
-    LatestBatches getLatestBatches() {
-        return latestBatches;
     }
 
     /** Returns false if {@code batch} does not fit. The first one always does. */
@@ -50,16 +49,14 @@ final class BatchFilter implements AutoCloseable {
         if (latestOffsets == null) {
             latestOffsets = new KeyOffsetMap(Math.max(maxKeyCount, recordCount));
         }
-        if (recordCount > latestOffsets.getFreeCount() || latestBatches.getProducerCount() >= maxProducerCount) {
+        if (recordCount > latestOffsets.getFreeCount() || retriableBatches.getProducerCount() >= maxProducerCount) {
             return false;
         }
         if (TransactionBatches.isMarker(batch, 0)) {
             return true;
         }
         long baseOffset = BatchHeader.getBaseOffset(batch, 0);
-        if (BatchHeader.getProducerId(batch, 0) != BatchHeader.NO_PRODUCER_ID) {
-            latestBatches.addBatch(BatchHeader.getProducerId(batch, 0), baseOffset);
-        }
+        retriableBatches.addNewBatch(batch);
         if (!isAborted(batch, aborts)) {
             cursor.openBatch(batch);
             try (cursor) {
@@ -85,13 +82,17 @@ final class BatchFilter implements AutoCloseable {
             return isExpired(baseOffset) ? createFiller(batch) : batch;
         }
         BitSet keptIndexes = isAborted(batch, aborts) ? new BitSet() : selectRecords(batch);
-        if (keptIndexes.isEmpty() && !latestBatches.containsBatch(BatchHeader.getProducerId(batch, 0), baseOffset)) {
+        boolean retriable = retriableBatches.containsBatch(batch);
+        if (keptIndexes.isEmpty() && !retriable) {
             return createFiller(batch);
         }
-        return keptIndexes.cardinality() == BatchHeader.getRecordCount(batch, 0)
-                        && !TransactionBatches.isTransactional(batch, 0)
-                ? batch
-                : PartialBatches.copyRecords(batch, keptIndexes, cursor);
+        if (keptIndexes.cardinality() == BatchHeader.getRecordCount(batch, 0)
+                && !TransactionBatches.isTransactional(batch, 0)
+                && retriable == RetryEvidence.isRetriable(batch, 0)) {
+            return batch;
+        }
+        ByteBuffer plainBatch = PartialBatches.copyRecords(batch, keptIndexes, cursor);
+        return retriable ? RetryEvidence.toRetriableBatch(plainBatch, RecordDigests.encodeDigests(batch)) : plainBatch;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.epochlog.storage.ReadPriority;
 import io.epochlog.storage.ReadResult;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.log.StoreJournal;
@@ -50,11 +51,23 @@ public record CompactedLog(StoreContext context, StoreJournal journal, LogState 
 
     @Override
     public void readRecords(long offset, long endOffset, int maxBytes, Consumer<ReadResult> callback) {
+        // The point can pass offset during the read.
+        Consumer<ReadResult> plainCallback =
+                result -> callback.accept(offset < getState().point() ? toPlainResult(result) : result);
         if (offset >= getState().point()) {
-            partitionLog.read(offset, endOffset, maxBytes, ReadPriority.CONSUMER, callback);
+            partitionLog.read(offset, endOffset, maxBytes, ReadPriority.CONSUMER, plainCallback);
         } else {
-            searchRecords(offset, endOffset, maxBytes, null, callback);
+            searchRecords(offset, endOffset, maxBytes, null, plainCallback);
         }
+    }
+
+    private static ReadResult toPlainResult(ReadResult result) {
+        if (!(result instanceof ReadResult.Batches read)) {
+            return result;
+        }
+        ByteBuffer batches = RetryEvidence.toPlainBatches(read.batches());
+        read.releaseBuffer();
+        return new ReadResult.Batches(batches, read.appendTimes());
     }
 
     @Override
@@ -68,7 +81,8 @@ public record CompactedLog(StoreContext context, StoreJournal journal, LogState 
                 result -> context.readInBackground(
                         log.getPartitionId(),
                         ReadPriority.CONSUMER,
-                        _ -> computeChecksums(result.getBatchesOrEmpty(), offset, endOffset),
+                        _ -> computeChecksums(
+                                RetryEvidence.toPlainBatches(result.getBatchesOrEmpty()), offset, endOffset),
                         callback,
                         _ -> onFailure.run(),
                         onFailure));

@@ -30,6 +30,7 @@ final class CompactionPass {
     private final Listener listener;
     private final CompactionState state;
     private final PassExecutor executor;
+    private final RetriableBatches retriableBatches;
     private final BatchFilter filter;
 
     /** The outputs that no checkpoint has taken, by ascending offset. */
@@ -58,7 +59,8 @@ final class CompactionPass {
         this.listener = listener;
         state = log.getCompaction();
         executor = new PassExecutor(context, journal, log, transactions, this::cancelPass);
-        filter = new BatchFilter(state, context.settings().maxCompactionKeys());
+        retriableBatches = new RetriableBatches(log.getHistory().getEntries());
+        filter = new BatchFilter(state, context.settings().maxCompactionKeys(), retriableBatches);
     }
 
     void start() {
@@ -108,7 +110,6 @@ final class CompactionPass {
         List<Segment> segments = log.getStoredLog().listSegmentsFrom(startOffset);
         executor.runStep(
                 reader -> {
-                    LatestBatches latestBatches = filter.getLatestBatches();
                     for (Segment segment : segments) {
                         reader.getIndexReader()
                                 .visitProducerBatches(
@@ -116,11 +117,8 @@ final class CompactionPass {
                                         segment,
                                         startOffset,
                                         state.cleanedOffset(),
-                                        (producerId, _, _, _, baseOffset) -> {
-                                            if (latestBatches.hasProducer(producerId)) {
-                                                latestBatches.addBatch(producerId, baseOffset);
-                                            }
-                                        });
+                                        (producerId, _, _, _, baseOffset) ->
+                                                retriableBatches.addCleanedBatch(producerId, baseOffset));
                     }
                     return startOffset;
                 },

@@ -3,12 +3,11 @@ package io.epochlog.storage.compaction;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.CompressionCodecs;
 import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.RetryEvidence;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.List;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -19,17 +18,19 @@ final class PartialBatches {
     private PartialBatches() {}
 
     /**
-     * The result is not transactional, so it outlives its marker. Its base timestamp is {@link BatchHeader#getOriginalMaxTimestampMs}.
+     * The result is not transactional, so it outlives its marker, and not retriable.
+     * Its base timestamp is {@link BatchHeader#getOriginalMaxTimestampMs}.
      *
      * @param cursor a closed cursor, whose buffers are reused
      */
     static ByteBuffer copyRecords(ByteBuffer batch, BitSet indexes, RecordCursor cursor) throws IOException {
         int compressionId = indexes.isEmpty() ? CompressionType.NONE.id : BatchHeader.getCompressionId(batch, 0);
+        int attributes = compressionId | (BatchHeader.getAttributes(batch, 0) & RetryEvidence.SEQUENCE_GAP_FLAG);
         if (indexes.cardinality() == BatchHeader.getRecordCount(batch, 0)) {
-            ByteBuffer copy = FileIo.concatenateBuffers(List.of(batch));
+            ByteBuffer copy = RetryEvidence.toPlainBatches(batch);
             BatchHeader.describeRecords(
                     copy,
-                    compressionId,
+                    attributes,
                     BatchHeader.getBaseTimestampMs(batch, 0),
                     BatchHeader.getMaxTimestampMs(batch, 0),
                     indexes.cardinality());
@@ -55,7 +56,7 @@ final class PartialBatches {
             }
         }
         ByteBuffer result = output.buffer().flip();
-        BatchHeader.describeRecords(result, compressionId, baseTimestampMs, maxTimestampMs, indexes.cardinality());
+        BatchHeader.describeRecords(result, attributes, baseTimestampMs, maxTimestampMs, indexes.cardinality());
         return result;
     }
 }

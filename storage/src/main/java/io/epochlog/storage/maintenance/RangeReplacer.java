@@ -58,7 +58,14 @@ public final class RangeReplacer {
                                 : batches.getFirst().appendTimeMs()));
         List<Segment> newSegments = new ArrayList<>();
         if (batches.isEmpty()) {
-            newSegments.add(Segment.createMissing(startOffset, end, Long.MAX_VALUE));
+            // P4: retention can drop the segment before its repair. Without a bound, every new producer epoch would
+            // then conflict.
+            long maxTimestampMs = log.listSegmentsFrom(startOffset).stream()
+                    .takeWhile(segment -> segment.baseOffset() < endOffset)
+                    .mapToLong(Segment::maxTimestampMs)
+                    .max()
+                    .orElseThrow();
+            newSegments.add(Segment.createMissing(startOffset, end, maxTimestampMs));
         } else {
             List<AppendTime> appendTimes = batches.stream()
                     .map(batch -> new AppendTime(batch.getEndOffset(), batch.appendTimeMs()))

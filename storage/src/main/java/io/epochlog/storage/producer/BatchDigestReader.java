@@ -116,6 +116,12 @@ final class BatchDigestReader {
     private void setDigest(ProducerEntry entry, ByteBuffer batch, boolean corrected) {
         if (BatchHeader.lacksRecords(batch, 0)) {
             // A digest of the records that compaction kept would make a retry pass for a reused sequence.
+            RecordDigests digests = RecordDigests.findIn(batch);
+            if (digests != null) {
+                entry.setDigest(
+                        BatchHeader.getBaseOffset(batch, 0),
+                        digests.getBatchDigest().withCorrected(corrected));
+            }
             return;
         }
         ProducerBatch header = ProducerBatch.readFrom(batch);

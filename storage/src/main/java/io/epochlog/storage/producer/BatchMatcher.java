@@ -6,6 +6,7 @@ import io.epochlog.storage.FillerBatches;
 import io.epochlog.storage.ProducerBatch;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.TimestampEvidence;
 import io.epochlog.storage.TransactionBatches;
 import java.nio.ByteBuffer;
@@ -42,6 +43,8 @@ final class BatchMatcher {
     private final ProducerBatch latest;
     private final long minTimestampMs;
     private final TimestampEvidence timestampEvidence;
+    private final long compactionPoint;
+    private final RetryWindow retryWindow = new RetryWindow();
     private final BitSet equalRecords = new BitSet();
     private @Nullable ProducerBatch previous;
     private @Nullable ProducerBatch oldestInEpoch;
@@ -81,7 +84,13 @@ final class BatchMatcher {
     private boolean originalPassed;
 
     /** {@code latest} is the producer's last batch in the log, and {@code minTimestampMs} the lowest in {@code batch}. */
-    BatchMatcher(ByteBuffer batch, long minTimestampMs, TimestampEvidence timestampEvidence, ProducerBatch latest) {
+    BatchMatcher(
+            ByteBuffer batch,
+            long minTimestampMs,
+            TimestampEvidence timestampEvidence,
+            ProducerBatch latest,
+            long compactionPoint) {
+        this.compactionPoint = compactionPoint;
         this.timestampEvidence = timestampEvidence;
         this.minTimestampMs = minTimestampMs;
         this.batch = batch;
@@ -112,6 +121,7 @@ final class BatchMatcher {
                 && previous.epoch() == stored.epoch()
                 && stored.getIndex(previous.firstSequence()) < stored.recordCount();
         checkSkippedSequences(stored);
+        retryWindow.addBatch(storedLeaderEpoch);
         previous = stored;
         previousMayBeSuccessor = false;
         previousSuperseded = originalPassed;
@@ -142,21 +152,28 @@ final class BatchMatcher {
         return sharesSequences;
     }
 
-    /** If compaction has removed a record of {@code stored}, all of them count as deleted without a digest. */
+    /** If compaction has removed records of {@code storedBatch}, their digests stand for them. */
     void addRecords(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
         readCount++;
-        if (BatchHeader.lacksRecords(storedBatch, 0)) {
+        if (lowerEpochBatchCount > 0) {
+            compareWithLowerEpoch(stored, storedBatch);
+        } else if (isEachRecordComparable(storedBatch)) {
+            compareInSameEpoch(stored, storedBatch);
+        } else {
+            RecordDigests digests = RecordDigests.findIn(storedBatch);
             addDeletedRecords(
                     stored,
-                    null,
+                    digests == null ? null : digests.getBatchDigest(),
                     FillerBatches.isFiller(storedBatch, 0)
                             ? Long.MAX_VALUE
                             : BatchHeader.getOriginalMaxTimestampMs(storedBatch, 0));
-        } else if (lowerEpochBatchCount == 0) {
-            compareInSameEpoch(stored, storedBatch);
-        } else {
-            compareWithLowerEpoch(stored, storedBatch);
         }
+    }
+
+    private static boolean isEachRecordComparable(ByteBuffer storedBatch) {
+        return !BatchHeader.lacksRecords(storedBatch, 0)
+                || (RetryEvidence.getDigests(storedBatch).hasRemaining()
+                        && BatchHeader.getOffsetCount(storedBatch, 0) <= RecordDigests.MAX_RECORD_COUNT);
     }
 
     /** Returns whether the records of {@code stored} can matter, given that no timestamp exceeds {@code maxTimestampMs}. */
@@ -312,12 +329,19 @@ final class BatchMatcher {
     }
 
     private void compareWithLowerEpoch(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
+        boolean comparable = isEachRecordComparable(storedBatch);
         // A renumbered record keeps its timestamp, but not its batch or its index: librdkafka expires single records.
-        if (BatchHeader.getMaxTimestampMs(storedBatch, 0) >= minTimestampMs) {
-            previousMayBeSuccessor = true;
-            ambiguous |= received.recordCount() > RecordFingerprint.MAX_RECORD_COUNT || sharesRecord(storedBatch);
+        if (BatchHeader.getOriginalMaxTimestampMs(storedBatch, 0) >= minTimestampMs) {
+            boolean mayFollowRemovedBatch = stored.baseOffset() < compactionPoint && !retryWindow.includesPredecessor();
+            previousMayBeSuccessor = !mayFollowRemovedBatch || RetryEvidence.followsSequenceGap(storedBatch);
+            // Only timestamps can exclude an original of a leader epoch of which compaction keeps nothing.
+            ambiguous |= mayFollowRemovedBatch && retryWindow.isOldestLeaderEpochReached() && !originalPassed;
+            ambiguous |= comparable
+                    ? received.recordCount() > RecordFingerprint.MAX_RECORD_COUNT || sharesRecord(storedBatch)
+                    : RetryEvidence.isRetriable(storedBatch, 0) && !previousSuperseded;
         }
-        if (stored.countSharedSequences(received) > 0
+        if (comparable
+                && stored.countSharedSequences(received) > 0
                 && !compareRecords(storedBatch, stored.getIndex(received.firstSequence()))
                         .sameContent()
                         .isEmpty()) {
@@ -329,7 +353,10 @@ final class BatchMatcher {
     private boolean sharesRecord(ByteBuffer storedBatch) throws RecordFormatException {
         try (RecordCursor receivedCursor = new RecordCursor(batch);
                 RecordCursor storedCursor = new RecordCursor(storedBatch)) {
-            boolean shared = RecordFingerprint.sharesRecord(receivedCursor, received.recordCount(), storedCursor);
+            RecordDigests digests = RecordDigests.findIn(storedBatch);
+            boolean shared = digests == null
+                    ? RecordFingerprint.sharesRecord(receivedCursor, received.recordCount(), storedCursor)
+                    : RecordFingerprint.sharesRecord(receivedCursor, received.recordCount(), digests);
             decodedBytes += receivedCursor.getPosition() + storedCursor.getPosition();
             return shared;
         }

@@ -98,10 +98,12 @@ public final class ProducerBatchSearch {
         this.reads = reads;
         this.batch = batch;
         long startOffset = log.getStoredLog().start().offset();
+        long point = log.getCompaction().point();
         // A batch that is dropped between two reads is neither compared nor covered by the evidence for deleted ones.
         this.callback = match -> callback.accept(
                 match instanceof BatchMatch.Conflict
-                                && log.getStoredLog().start().offset() != startOffset
+                                && (log.getStoredLog().start().offset() != startOffset
+                                        || log.getCompaction().point() != point)
                         ? new BatchMatch.Unreadable()
                         : match);
         partitionId = log.getPartitionId();
@@ -122,7 +124,12 @@ public final class ProducerBatchSearch {
             while (!listedBatches.isEmpty() && (matcher == null || !matcher.isDecided())) {
                 ProducerBatch stored = listedBatches.removeFirst();
                 if (matcher == null) {
-                    matcher = new BatchMatcher(batch, minTimestampMs, timestampEvidence, stored);
+                    matcher = new BatchMatcher(
+                            batch,
+                            minTimestampMs,
+                            timestampEvidence,
+                            stored,
+                            log.getCompaction().point());
                 }
                 if (answerEvidence.addBatch(stored)) {
                     matcher.markDeletedBatchesAnswered(Math.min(stored.baseOffset(), log.getLogStartOffset()));

@@ -2,8 +2,10 @@ package io.epochlog.storage.producer;
 
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.producer.RecordDigests.RecordDigest;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The records of a received batch compared with those of one stored batch. The bits are indexes of the received batch.
@@ -16,6 +18,10 @@ record RecordComparison(BitSet sameContent, BitSet identical, long decodedBytes)
     /** Compares each received record with the stored one whose index is higher by {@code indexShift}, if there is one. */
     static RecordComparison compareRecords(ByteBuffer receivedBatch, ByteBuffer storedBatch, int indexShift)
             throws RecordFormatException {
+        RecordDigests digests = RecordDigests.findIn(storedBatch);
+        if (digests != null) {
+            return compareDigests(receivedBatch, digests.getRecords(), indexShift);
+        }
         BitSet sameContent = new BitSet();
         BitSet identical = new BitSet();
         int firstIndex = Math.max(0, -indexShift);
@@ -32,6 +38,25 @@ record RecordComparison(BitSet sameContent, BitSet identical, long decodedBytes)
                 }
             }
             return new RecordComparison(sameContent, identical, received.getPosition() + stored.getPosition());
+        }
+    }
+
+    private static RecordComparison compareDigests(ByteBuffer receivedBatch, List<RecordDigest> stored, int indexShift)
+            throws RecordFormatException {
+        BitSet sameContent = new BitSet();
+        BitSet identical = new BitSet();
+        int firstIndex = Math.max(0, -indexShift);
+        try (RecordCursor received = new RecordCursor(receivedBatch)) {
+            received.skipRecords(firstIndex);
+            for (int index = firstIndex; received.hasRemaining() && index + indexShift < stored.size(); index++) {
+                received.beginRecord();
+                RecordDigest digest = stored.get(index + indexShift);
+                if (received.computeContentChecksum() == digest.contentHash()) {
+                    sameContent.set(index);
+                    identical.set(index, received.getTimestampMs() == digest.timestampMs());
+                }
+            }
+            return new RecordComparison(sameContent, identical, received.getPosition());
         }
     }
 }

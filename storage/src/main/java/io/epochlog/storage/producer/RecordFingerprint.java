@@ -14,17 +14,30 @@ final class RecordFingerprint {
     /** Returns whether one of the {@code recordCount} records of {@code received} has a fingerprint that {@code stored} has. */
     static boolean sharesRecord(RecordCursor received, int recordCount, RecordCursor stored)
             throws RecordFormatException {
-        long[] fingerprints = new long[recordCount];
-        for (int index = 0; index < recordCount; index++) {
-            fingerprints[index] = readFingerprint(received);
-        }
-        Arrays.sort(fingerprints);
+        long[] fingerprints = readSortedFingerprints(received, recordCount);
         while (stored.hasRemaining()) {
             if (Arrays.binarySearch(fingerprints, readFingerprint(stored)) >= 0) {
                 return true;
             }
         }
         return false;
+    }
+
+    static boolean sharesRecord(RecordCursor received, int recordCount, RecordDigests stored)
+            throws RecordFormatException {
+        long[] fingerprints = readSortedFingerprints(received, recordCount);
+        return stored.getRecords().stream()
+                .anyMatch(record ->
+                        Arrays.binarySearch(fingerprints, addToHash(record.contentHash(), record.timestampMs())) >= 0);
+    }
+
+    private static long[] readSortedFingerprints(RecordCursor cursor, int recordCount) throws RecordFormatException {
+        long[] fingerprints = new long[recordCount];
+        for (int index = 0; index < recordCount; index++) {
+            fingerprints[index] = readFingerprint(cursor);
+        }
+        Arrays.sort(fingerprints);
+        return fingerprints;
     }
 
     static long addToHash(long hash, long value) {
