@@ -3,11 +3,14 @@ package io.epochlog.cli;
 import io.epochlog.cli.operator.HealthReport;
 import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.launcher.Polling;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Reports the health of partitions and controllers through the exit code. */
 @Command(
@@ -23,6 +26,9 @@ import picocli.CommandLine.Option;
             "4:unavailable: a partition refuses writes"
         })
 final class ClusterHealthCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
     @Mixin
     ConnectionOptions connection;
 
@@ -45,12 +51,22 @@ final class ClusterHealthCommand implements Callable<Integer> {
                 () -> HealthReport.fetchReport(connection),
                 result -> result.cluster().status() == ClusterHealth.Status.HEALTHY
                         || result.cluster().status() == ClusterHealth.Status.UNAUTHORIZED);
-        output.print(health, health::formatSummary);
+        output.print(health, () -> health.formatWithCommands(formatConnectionArguments()));
         return switch (health.cluster().status()) {
             case HEALTHY -> 0;
             case UNREACHABLE, UNAUTHORIZED -> 1;
             case DEGRADED -> 3;
             case UNAVAILABLE -> 4;
         };
+    }
+
+    private String formatConnectionArguments() {
+        Path commandConfig = command.findOption("--command-config").getValue();
+        return "--bootstrap-server " + quoteForShell(connection.getBootstrapServers())
+                + (commandConfig == null ? "" : " --command-config " + quoteForShell(commandConfig.toString()));
+    }
+
+    private static String quoteForShell(String argument) {
+        return argument.matches("[\\w./:,-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'";
     }
 }

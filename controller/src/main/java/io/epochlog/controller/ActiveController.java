@@ -59,6 +59,7 @@ final class ActiveController {
     private final BarrierTracker barriers;
     private final WriteFencing fencing;
     private final UnconfirmedBrokers unconfirmedBrokers;
+    private final RollbackGuard rollbackGuard;
     private final long activationId;
     private final Runnable barrierTrigger;
     private final Runnable maintenanceTrigger;
@@ -95,7 +96,7 @@ final class ActiveController {
                 detector::isDiskFull);
         reassignments = new Reassignments(metrics, elections);
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
-        recoveries = new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
+        recoveries = new RecoveryElections(elections);
 
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(
@@ -115,6 +116,7 @@ final class ActiveController {
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         fencing = new WriteFencing(reports, detector, exitMonitor);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
+        rollbackGuard = new RollbackGuard(reports, detector, elections, settings.batchRecordLimit());
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
         slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs);
         slowBrokerTrigger = queue.createTrigger(slowBrokers::runRound);
@@ -122,6 +124,7 @@ final class ActiveController {
             barriers.runRound(batch);
             fencing.runRound(batch);
             unconfirmedBrokers.runRound(batch);
+            rollbackGuard.runRound(batch);
         });
         maintenanceTrigger = queue.createTrigger(batch -> {
             membership.runMaintenance(batch);

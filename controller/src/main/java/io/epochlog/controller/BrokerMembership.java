@@ -39,6 +39,7 @@ final class BrokerMembership {
 
     /** R2: a new incarnation, which is in no ISR and leads nothing that the old one led. */
     void registerBroker(WriteBatch batch, int brokerId, BrokerMessage.Register message) {
+        RollbackGuard.invalidateIfUnconfirmed(batch, elections, brokerId);
         ControllerState state = batch.getState();
         DiskReport report = message.report();
         BrokerState previous = batch.getImage().findBroker(brokerId);
@@ -48,8 +49,10 @@ final class BrokerMembership {
         }
         WalPosition knownPosition = state.getWalPosition(brokerId);
         // R16: a broker that the recovered image lacks also gets an incarnation of the current generation.
+        // After a rollback, its disk can have a later one than the metadata.
         long lastIncarnation = Math.max(
-                state.getLastIncarnation(brokerId),
+                Math.max(
+                        state.getLastIncarnation(brokerId), report.walPosition().incarnation()),
                 Generations.getRecoveredIncarnation(batch.getImage().getGeneration()));
         BrokerIncarnation identity = new BrokerIncarnation(brokerId, lastIncarnation + 1);
         BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);

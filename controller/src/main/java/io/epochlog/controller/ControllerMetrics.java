@@ -19,6 +19,7 @@ final class ControllerMetrics {
     final Metrics.Counter reassignments;
     final Metrics.Counter rejectedProposals;
     final Metrics.Counter isrChanges;
+    final Metrics.Counter invalidatedIsrs;
     final Metrics.Counter loadMoves;
     private final Map<ElectionKind, Metrics.Counter> electionsByKind = new EnumMap<>(ElectionKind.class);
 
@@ -37,6 +38,9 @@ final class ControllerMetrics {
         rejectedProposals = metrics.createCounter(
                 "controller_rejected_proposals_total", "StartEpoch and ISR proposals that were rejected.");
         isrChanges = metrics.createCounter("controller_isr_changes_total", "Accepted ISR changes.");
+        invalidatedIsrs = metrics.createCounter(
+                "controller_invalidated_isrs_total",
+                "ISRs that no longer counted after a possible rollback of the metadata.");
         loadMoves = metrics.createCounter(
                 "controller_load_moves_total", "Changes of a preferred leader that relieved a busy broker.");
         for (ElectionKind kind : ElectionKind.values()) {

@@ -10,6 +10,7 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.raft.MetadataLog;
 import io.epochlog.raft.RaftMetadataLog;
 import io.epochlog.raft.RaftSettings;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
@@ -250,6 +251,15 @@ public final class ControllerNode {
         }
 
         @Override
+        public void applyRollbackMarker(long index) {
+            // A recovery has invalidated every ISR, and its declarations are current.
+            if (getImage().getFeatureVersion() >= FeatureVersion.V4 && !DescentGuard.isJustRecovered(getImage())) {
+                state.replayRecords(index, RollbackGuard.listMarkerRecords(state));
+                guard.resetConfirmation();
+            }
+        }
+
+        @Override
         public void handleNewEntry() {
             guard.markConfirmed();
             log.clearRestore();
@@ -266,7 +276,8 @@ public final class ControllerNode {
             int previousGeneration = getImage().getGeneration();
             state = ControllerState.restoreFrom(snapshot);
             if (getImage().getGeneration() != previousGeneration) {
-                guard.handleRecovery();
+                // Four of five controllers can run on the old log until the recovered one starts and replaces it.
+                guard.resetConfirmation();
             }
             appliedIndex = index;
             deltaLog.clearDeltas();

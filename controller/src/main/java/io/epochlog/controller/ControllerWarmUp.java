@@ -55,8 +55,7 @@ public final class ControllerWarmUp {
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
         Reassignments reassignments = new Reassignments(metrics, elections);
         membership = new BrokerMembership(metrics, detector, elections, reassignments);
-        RecoveryElections recoveries =
-                new RecoveryElections(elections, detector::getObservedMs, settings.recoveryWaitMs());
+        RecoveryElections recoveries = new RecoveryElections(elections);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(
                 metrics,

@@ -33,6 +33,16 @@ final class Credibility {
                 && !state.getEvidence(brokerId).losses().hasLossAfter(partitionId, member.incarnation());
     }
 
+    /** R8: a credible member that has proven each of its restarts holds every committed record. Any other may lack some. */
+    static boolean isProven(ControllerState state, PartitionId partitionId, PartitionState partition, int brokerId) {
+        BrokerIncarnation member = partition.findIsrMember(brokerId);
+        return member != null
+                && !member.invalid()
+                && !RollbackGuard.isUnconfirmed(state, partition)
+                && state.getEvidence(brokerId).isProvenSince(member.incarnation())
+                && isCredible(state, partitionId, partition, brokerId);
+    }
+
     /**
      * R8: a restart is proven only if the proof names the last registered process. A proof that ends before it is from a host
      * that the disk has left since. A proven restart does not make up for an earlier unproven one.

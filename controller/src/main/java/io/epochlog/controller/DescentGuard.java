@@ -59,8 +59,8 @@ final class DescentGuard {
         return confirmed;
     }
 
-    /** Four of five controllers can run on the old log until the recovered one starts and replaces it. */
-    void handleRecovery() {
+    /** Follows a recovery or a possible rollback, after which the brokers must confirm the log again. */
+    void resetConfirmation() {
         confirmed = false;
         localHaltReason = null;
     }
@@ -90,8 +90,7 @@ final class DescentGuard {
         MetadataImage image = committedState.get().getImage();
         // The first activation after a recovery waits for silent brokers itself, and lets an operator declare them
         // lost.
-        boolean justRecovered = image.getGeneration() > 0 && image.getHistory().getActivationId() == 0;
-        if (confirmed || justRecovered || !isPossiblyRestored.getAsBoolean()) {
+        if (confirmed || isJustRecovered(image) || !isPossiblyRestored.getAsBoolean()) {
             return null;
         }
         Set<Integer> silentIds = new TreeSet<>(listBrokerIdsNotDeclaredLost(image));
@@ -111,6 +110,10 @@ final class DescentGuard {
                         + (image.getFeatureVersion() >= FeatureVersion.V2
                                 ? ", or " + REMEDY
                                 : ", or on empty data directories if their disks are lost");
+    }
+
+    static boolean isJustRecovered(MetadataImage image) {
+        return image.getGeneration() > 0 && image.getHistory().getActivationId() == 0;
     }
 
     private List<Integer> listBrokerIdsNotDeclaredLost(MetadataImage image) {

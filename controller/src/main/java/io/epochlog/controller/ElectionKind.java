@@ -7,7 +7,8 @@ enum ElectionKind {
     CLEAN("controller_clean_elections_total", "Elections of a live ISR member after a failure (R7)."),
     PLANNED("controller_planned_elections_total", "Leader changes for balance, draining, handover or reassignment."),
     FENCE("controller_fenced_partitions_total", "Leaderless epochs that began a recovery election (R8)."),
-    RECOVERY("controller_recovery_elections_total", "Completed recovery elections (R8)."),
+    PROVEN("controller_proven_elections_total", "Recovery elections that a proven ISR member decided (R8)."),
+    RECOVERY("controller_recovery_elections_total", "Recovery elections that waited for every replica (R8)."),
     FORCED("controller_forced_elections_total", "Elections that an operator forced (R9).");
 
     private final String metricName;

@@ -34,7 +34,7 @@ final class LeaderElections {
 
     /** R7: the live ISR members, in their recorded incarnations. R3: any live replica, before the first StartEpoch. */
     static List<BrokerIncarnation> listCleanCandidates(MetadataImage image, PartitionState partition) {
-        return partition.lastStart() == null && !partition.hasRecoveredMember()
+        return partition.lastStart() == null && !partition.isIsrUnknown()
                 ? listLiveIncarnations(image, partition.replicas())
                 : partition.isr().stream().filter(image::isLive).toList();
     }
@@ -76,10 +76,10 @@ final class LeaderElections {
                 || !batch.getImage().isLive(leader)
                 || !UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
                         .isEmpty()) {
-            List<BrokerIncarnation> candidates =
-                    UnconfirmedBrokers.preventsCleanElection(batch.getState(), partitionId, partition)
-                            ? List.of()
-                            : listCleanCandidates(batch.getImage(), partition);
+            List<BrokerIncarnation> candidates = RollbackGuard.isUnconfirmed(batch.getState(), partition)
+                            || UnconfirmedBrokers.preventsCleanElection(batch.getState(), partitionId, partition)
+                    ? List.of()
+                    : listCleanCandidates(batch.getImage(), partition);
             if (!candidates.isEmpty()) {
                 electLeader(
                         batch,
@@ -93,6 +93,25 @@ final class LeaderElections {
             } else if (leader != null) {
                 electLeader(batch, partitionId, null, ElectionKind.FENCE);
             }
+        }
+    }
+
+    /** R16: fences the partition, and makes all its members dead and unproven. */
+    void invalidateIsr(WriteBatch batch, PartitionId partitionId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        List<BrokerIncarnation> isr =
+                partition.isr().stream().map(BrokerIncarnation::markInvalid).toList();
+        if (partition.leader() != null || !isr.equals(partition.isr())) {
+            batch.putPartition(
+                    partitionId,
+                    PartitionTransitions.changeLeader(
+                            partition,
+                            null,
+                            isr,
+                            ElectionKind.FENCE,
+                            batch.getImage().getFeatureVersion()));
+            metrics.countElection(ElectionKind.FENCE);
+            metrics.invalidatedIsrs.increment();
         }
     }
 
@@ -111,6 +130,9 @@ final class LeaderElections {
     @CanIgnoreReturnValue
     boolean moveLeadership(WriteBatch batch, PartitionId partitionId, IntPredicate isEligible) {
         PartitionState partition = batch.getPartition(partitionId);
+        if (RollbackGuard.isUnconfirmed(batch.getState(), partition)) {
+            return false;
+        }
         List<BrokerIncarnation> candidates = listCleanCandidates(batch.getImage(), partition).stream()
                 .filter(candidate -> !candidate.equals(partition.leader()) && isEligible.test(candidate.brokerId()))
                 .toList();

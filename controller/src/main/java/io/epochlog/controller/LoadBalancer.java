@@ -171,7 +171,7 @@ final class LoadBalancer {
                     && partition.replicas().getFirst() == sourceId
                     && partition.targetReplicas().isEmpty()
                     && partition.isEpochStarted()
-                    && !partition.hasRecoveredMember()
+                    && !partition.hasOutdatedMember()
                     && !batch.getState().isAwaitingBarrier(reported.partitionId())) {
                 List<Integer> followerIds = LeaderElections.listCleanCandidates(batch.getImage(), partition).stream()
                         .map(BrokerIncarnation::brokerId)

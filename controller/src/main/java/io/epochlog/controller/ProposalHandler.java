@@ -57,6 +57,10 @@ final class ProposalHandler {
             }
             return;
         }
+        if (RollbackGuard.isUnconfirmed(batch.getState(), partition)) {
+            // The sender repeats its proposal.
+            return;
+        }
         boolean fromLeader = sender.equals(partition.leader());
         switch (proposal) {
             case PartitionProposal.StartEpoch start -> {

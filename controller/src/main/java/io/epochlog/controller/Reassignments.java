@@ -142,7 +142,9 @@ final class Reassignments {
                 .map(brokerId -> getWindow(stepWindows, brokerId))
                 .toList();
         // R16: a recovery must know every broker that can hold committed records.
-        if (batch.getState().isAwaitingBarrier(partitionId) || !windows.stream().allMatch(MoveWindow::hasRoom)) {
+        if (batch.getState().isAwaitingBarrier(partitionId)
+                || RollbackGuard.isUnconfirmed(batch.getState(), partition)
+                || !windows.stream().allMatch(MoveWindow::hasRoom)) {
             return false;
         }
         List<Integer> targetReplicas = partition.targetReplicas();
@@ -153,7 +155,7 @@ final class Reassignments {
         List<Integer> originalReplicas = batch.getState().getOriginalReplicas(partitionId);
         if (!partition.replicas().containsAll(targetReplicas)) {
             addTargetReplicas(batch, partitionId, partition);
-        } else if (partition.leader() == null || !partition.isEpochStarted() || partition.hasRecoveredMember()) {
+        } else if (partition.leader() == null || !partition.isEpochStarted() || partition.hasOutdatedMember()) {
             return true;
         } else if (haveLeftIsr(partition)
                 && targetReplicas.stream()

@@ -19,31 +19,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Recovery elections (R8) and forced elections (R9). Confined to the state thread.
  *
- * <p>Reports are not replicated. Brokers repeat them while the partition is leaderless, which both supplies a new
- * active controller and drives the wait after the second credible report. A report counts only for its epoch, and only
- * while its incarnation is live.
+ * <p>Reports are not replicated. Brokers repeat them while the partition is leaderless, which supplies a new
+ * active controller and repeats the decision. A report counts only for its epoch, and only while its incarnation is live.
  */
 final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
 
+    /** Exceeds the epochs that a partition has in any likely interval between a backup and its restore. */
+    private static final int LOST_EPOCH_COUNT = 1 << 14;
+
     private final LeaderElections elections;
-    private final LongSupplier clockMs;
-    private final long recoveryWaitMs;
+
     private final Map<PartitionId, Map<Integer, Report>> reports = new HashMap<>();
     private final Map<PartitionId, Map<Integer, IncompleteLog>> incompleteLogs = new HashMap<>();
     private final Set<PartitionId> ambiguousPartitionIds = new HashSet<>();
 
-    RecoveryElections(LeaderElections elections, LongSupplier clockMs, long recoveryWaitMs) {
+    RecoveryElections(LeaderElections elections) {
         this.elections = elections;
-        this.clockMs = clockMs;
-        this.recoveryWaitMs = recoveryWaitMs;
     }
 
     /** Returns whether {@code proposal} only describes its sender's log for an election. */
@@ -75,16 +73,13 @@ final class RecoveryElections {
             return;
         }
         Map<Integer, Report> reportsByBroker = reports.computeIfAbsent(partitionId, _ -> new TreeMap<>());
-        Report previous = reportsByBroker.get(sender.brokerId());
-        long receivedMs = previous != null && previous.sender().equals(sender) && previous.epoch() == proposal.epoch()
-                ? previous.receivedMs()
-                : clockMs.getAsLong();
+
         boolean incomplete = incompleteLogs
                 .getOrDefault(partitionId, Map.of())
                 .containsValue(new IncompleteLog(sender, proposal.epoch()));
         reportsByBroker.put(
                 sender.brokerId(),
-                new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), incomplete, receivedMs));
+                new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), incomplete));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         if (UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
@@ -100,7 +95,11 @@ final class RecoveryElections {
                     .filter(report ->
                             !report.incomplete() || isEvidence(batch.getState(), partitionId, partition, report))
                     .toList();
-            completeElection(batch, partitionId, selectHighest(batch, partition, candidates), ElectionKind.RECOVERY);
+            completeElection(
+                    batch,
+                    partitionId,
+                    selectHighest(batch, partition, candidates),
+                    selectKind(batch.getState(), partitionId, partition, validReports));
         }
     }
 
@@ -143,25 +142,42 @@ final class RecoveryElections {
                         >= 2;
     }
 
-    /** R16: returns whether {@code epoch} began after the image from which {@code partition} was recovered. */
+    /** R16: returns whether {@code epoch} began after the image to which {@code partition} was recovered or rolled back. */
     private static boolean isEpochLost(PartitionState partition, int epoch) {
         LineageEntry lastStart = partition.lastStart();
-        return partition.hasRecoveredMember()
+        return partition.hasOutdatedMember()
                 && epoch > Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch());
     }
 
-    /** R8: every replica has reported and one report is credible, or the second credible report is old enough. */
-    private boolean isDecidable(
+    /** R8: a proven member has reported, or every replica has reported or is declared lost and one report is credible. */
+    private static boolean isDecidable(
             ControllerState state, PartitionId partitionId, PartitionState partition, List<Report> validReports) {
-        long[] credibleTimesMs = validReports.stream()
-                .filter(report -> Credibility.isCredible(
-                        state, partitionId, partition, report.sender().brokerId()))
-                .mapToLong(Report::receivedMs)
-                .sorted()
-                .toArray();
-        return (credibleTimesMs.length >= 1
-                        && listMissingReplicas(state, partition, validReports).isEmpty())
-                || (credibleTimesMs.length >= 2 && clockMs.getAsLong() - credibleTimesMs[1] >= recoveryWaitMs);
+        return hasProvenReport(state, partitionId, partition, validReports)
+                || (listMissingReplicas(state, partition, validReports).isEmpty()
+                        && validReports.stream()
+                                .anyMatch(report -> Credibility.isCredible(
+                                        state,
+                                        partitionId,
+                                        partition,
+                                        report.sender().brokerId())));
+    }
+
+    private static boolean hasProvenReport(
+            ControllerState state, PartitionId partitionId, PartitionState partition, List<Report> validReports) {
+        return validReports.stream()
+                .anyMatch(report -> Credibility.isProven(
+                        state, partitionId, partition, report.sender().brokerId()));
+    }
+
+    /** Only the mark of a recovery election tells a leader that it does not lead by a forced election that never started (R9). */
+    private static ElectionKind selectKind(
+            ControllerState state, PartitionId partitionId, PartitionState partition, List<Report> validReports) {
+        LineageEntry lastStart = partition.lastStart();
+        return lastStart != null
+                        && lastStart.epoch() >= partition.lastForcedEpoch()
+                        && hasProvenReport(state, partitionId, partition, validReports)
+                ? ElectionKind.PROVEN
+                : ElectionKind.RECOVERY;
     }
 
     /**
@@ -196,6 +212,11 @@ final class RecoveryElections {
     void forceElection(WriteBatch batch, ControllerRequest.ForceElection request) {
         PartitionId partitionId = request.partitionId();
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
+        if (RollbackGuard.isUnconfirmed(batch.getState(), partition)) {
+            throw new RequestException(
+                    ControllerError.TIMED_OUT,
+                    "the ISR members have not confirmed the restarted controllers yet; retry");
+        }
         BrokerIncarnation currentLeader = partition.leader();
         if (currentLeader != null) {
             boolean mayBeBlocked = mayBeBlockedByDamage(batch.getImage(), partition);
@@ -218,6 +239,7 @@ final class RecoveryElections {
         List<BrokerIncarnation> liveReplicas =
                 LeaderElections.listLiveIncarnations(batch.getImage(), partition.replicas());
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
+        requireAllReportsIfIsrIsUnknown(batch.getState(), partition, validReports);
         BrokerIncarnation leader;
         if (request.brokerId() != -1) {
             leader = RequestException.requireBroker(batch.getImage(), request.brokerId())
@@ -247,6 +269,18 @@ final class RecoveryElections {
                 partitionId,
                 validReports));
         completeElection(batch, partitionId, leader, ElectionKind.FORCED);
+    }
+
+    /** R16: a silent replica can hold the only evidence of the last epoch, at whose offsets the leader has other records. */
+    private static void requireAllReportsIfIsrIsUnknown(
+            ControllerState state, PartitionState partition, List<Report> validReports) {
+        List<Integer> missingIds = listMissingReplicas(state, partition, validReports);
+        if (partition.isIsrUnknown() && !missingIds.isEmpty()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "brokers " + missingIds
+                            + " have not reported their logs, and may hold an epoch that the metadata has lost; start them, or run 'epochlog broker declare-lost', and retry");
+        }
     }
 
     /**
@@ -338,7 +372,10 @@ final class RecoveryElections {
                 partition.replicas().stream()
                         .filter(brokerId -> Credibility.isCredible(batch.getState(), partitionId, partition, brokerId))
                         .toList(),
-                listMissingReplicas(batch.getState(), partition, validReports));
+                listMissingReplicas(batch.getState(), partition, validReports),
+                partition.replicas().stream()
+                        .filter(brokerId -> Credibility.isProven(batch.getState(), partitionId, partition, brokerId))
+                        .toList());
     }
 
     /** Frees the reports of partitions that were deleted or had a clean election. */
@@ -353,8 +390,34 @@ final class RecoveryElections {
 
     private void completeElection(
             WriteBatch batch, PartitionId partitionId, BrokerIncarnation leader, ElectionKind kind) {
+        skipLostEpochs(batch, partitionId);
         reports.remove(partitionId);
         elections.electLeader(batch, partitionId, leader, kind);
+    }
+
+    /** R16: a rollback begins no generation, so the next epoch must exceed those that only the replicas still have. */
+    private void skipLostEpochs(WriteBatch batch, PartitionId partitionId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        if (!partition.isr().stream().allMatch(BrokerIncarnation::invalid)) {
+            return;
+        }
+        List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
+        int epoch = Math.addExact(
+                validReports.stream()
+                        .mapToInt(report -> report.position().epoch())
+                        .reduce(partition.epoch(), Math::max),
+                validReports.size() < partition.replicas().size() ? LOST_EPOCH_COUNT : 0);
+        if (epoch > partition.epoch()) {
+            batch.putPartition(
+                    partitionId,
+                    PartitionTransitions.beginEpoch(
+                            partition,
+                            epoch,
+                            null,
+                            partition.isr(),
+                            ElectionKind.FENCE,
+                            batch.getImage().getFeatureVersion()));
+        }
     }
 
     private List<Report> listValidReports(MetadataImage image, PartitionId partitionId, PartitionState partition) {
@@ -373,12 +436,7 @@ final class RecoveryElections {
     }
 
     private record Report(
-            BrokerIncarnation sender,
-            int epoch,
-            LogPosition position,
-            boolean logLost,
-            boolean incomplete,
-            long receivedMs) {}
+            BrokerIncarnation sender, int epoch, LogPosition position, boolean logLost, boolean incomplete) {}
 
     private record IncompleteLog(BrokerIncarnation sender, int epoch) {}
 }

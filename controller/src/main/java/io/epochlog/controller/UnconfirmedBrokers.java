@@ -5,6 +5,7 @@ import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,7 @@ import java.util.TreeSet;
 /**
  * R16: after a restart of all controllers, their log may be a backup that lacks elections and ISR changes. No majority
  * persists those, so only a partition's own replicas can reveal that. A broker is <i>unconfirmed</i> until it has compared its
- * metadata with the log, or is declared lost. Confined to the state thread.
+ * metadata with the log, or is declared lost. From feature version 4, {@link RollbackGuard} replaces this class. Confined to the state thread.
  */
 final class UnconfirmedBrokers {
     private final BrokerReports reports;
@@ -73,6 +74,9 @@ final class UnconfirmedBrokers {
     }
 
     private void putUnconfirmed(WriteBatch batch, Collection<Integer> candidateIds) {
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V4) {
+            return;
+        }
         Set<Integer> previousIds = batch.getState().getUnconfirmedBrokerIds();
         Set<Integer> brokerIds = new TreeSet<>(candidateIds);
         brokerIds.removeAll(
@@ -89,7 +93,8 @@ final class UnconfirmedBrokers {
     }
 
     private static boolean hasUnconfirmedMember(ControllerState state, PartitionState partition) {
-        return !state.getUnconfirmedBrokerIds().isEmpty()
+        return state.getImage().getFeatureVersion() < FeatureVersion.V4
+                && !state.getUnconfirmedBrokerIds().isEmpty()
                 && partition.isr().stream()
                         .anyMatch(member -> state.getUnconfirmedBrokerIds().contains(member.brokerId()));
     }

@@ -14,9 +14,11 @@ import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +49,7 @@ final class WriteFencing {
                 ? List.of(RequestException.requirePartition(image, force.partitionId()))
                 : deletedTopic == null ? List.of() : deletedTopic.partitions();
         List<List<BrokerIncarnation>> isrs = partitions.stream()
-                .flatMap(WriteFencing::streamPossibleIsrs)
+                .flatMap(partition -> streamPossibleIsrs(image, partition))
                 .distinct()
                 .toList();
         requireLiveMembers(image, selectUnfenced(batch.getState(), isrs, image.getIndex()), "nothing was changed");
@@ -112,25 +114,26 @@ final class WriteFencing {
         }
     }
 
-    /** R16: before a recovery, any two replicas can have formed the ISR. */
-    private static Stream<List<BrokerIncarnation>> streamPossibleIsrs(PartitionState partition) {
-        if (!partition.hasRecoveredMember()) {
+    /** R16: before a recovery or a rollback of the metadata, any two replicas can have formed the ISR. */
+    private static Stream<List<BrokerIncarnation>> streamPossibleIsrs(MetadataImage image, PartitionState partition) {
+        if (!partition.hasRecoveredMember() && !partition.isIsrUnknown()) {
             return partition.lastStart() == null
                     ? Stream.empty()
                     : Stream.of(partition.isr().stream()
                             .sorted(Comparator.comparingInt(BrokerIncarnation::brokerId))
                             .toList());
         }
-        long incarnation = partition.isr().stream()
+        long recoveredIncarnation = partition.isr().stream()
                 .mapToLong(BrokerIncarnation::incarnation)
                 .min()
                 .orElseThrow();
+        IntFunction<BrokerIncarnation> toMember = brokerId -> partition.hasRecoveredMember()
+                ? new BrokerIncarnation(brokerId, recoveredIncarnation)
+                : Objects.requireNonNull(image.findBroker(brokerId)).identity();
         return partition.replicas().stream()
                 .flatMap(firstId -> partition.replicas().stream()
                         .filter(secondId -> secondId > firstId)
-                        .map(secondId -> List.of(
-                                new BrokerIncarnation(firstId, incarnation),
-                                new BrokerIncarnation(secondId, incarnation))));
+                        .map(secondId -> List.of(toMember.apply(firstId), toMember.apply(secondId))));
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(ControllerState state, PutPendingDeletion deletion) {
@@ -154,7 +157,7 @@ final class WriteFencing {
             if (partition.leader() == null || !partition.isEpochStarted()) {
                 isrs.addAll(selectUnfenced(
                         state,
-                        streamPossibleIsrs(partition).toList(),
+                        streamPossibleIsrs(state.getImage(), partition).toList(),
                         state.getImage().getIndex()));
             } else if (!informedIds.contains(partition.leader().brokerId())) {
                 isrs.add(partition.isr());

@@ -227,7 +227,7 @@ class BrokerQuorumTest {
         cluster.startBrokers(4 + AliasedNetwork.DUPLICATE_OFFSET);
 
         assertThat(((ControllerReply.Failure) cluster.sendRequest(election)).message())
-                .contains("must persist the recovered metadata, and brokers [5] are down");
+                .contains("brokers [5] have not reported their logs");
     }
 
     @Test

@@ -18,8 +18,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** R8 and R9. Brokers 1, 2 and 3 are the replicas A, B and C; broker 4 only carries the operator's requests. */
 class RecoveryElectionTest {
@@ -40,12 +38,52 @@ class RecoveryElectionTest {
     }
 
     @Test
-    void electsTwoSecondsAfterSecondCredibleReport() {
+    void waitsForEveryReplicaWithoutAProvenMember() {
         cluster.cutPower(1, 2, 3);
         restartBroker(1, 0, 100);
-        assertStaysOffline();
         restartBroker(2, 0, 102);
-        assertThat(waitForLeader(2)).isBetween(1_950L, 2_350L);
+        assertStaysOffline();
+        assertThat(describeRecovery().provenBrokerIds()).containsExactly(3);
+
+        restartBroker(3, 0, 103);
+        waitForLeader(3);
+    }
+
+    @Test
+    void electsAProvenMemberAtOnce() {
+        killLeaderLast();
+        restartBroker(1, 0, 100);
+
+        assertThat(waitForLeader(1)).isLessThan(50);
+        assertThat(getState().lastRecoveryEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void provenRestartDoesNotMakeUpForAnUnprovenOne() {
+        cluster.cutPower(1, 2, 3);
+        restartBroker(1, 0, 100);
+        cluster.killBrokers(1);
+        restartBroker(1, 0, 100);
+
+        assertStaysOffline();
+    }
+
+    @Test
+    void provenReplicaOutsideTheIsrIsNotElected() {
+        removeCFromIsr();
+        cluster.cutPower(1, 2);
+        restartBroker(3, 0, 100);
+
+        assertStaysOffline();
+    }
+
+    @Test
+    void provenMemberWithADamagedLogIsNotElected() {
+        killLeaderLast();
+        cluster.getBroker(1).damagedPartitions = List.of(partitionId);
+        restartBroker(1, 0, 100);
+
+        assertStaysOffline();
     }
 
     @Test
@@ -102,10 +140,13 @@ class RecoveryElectionTest {
         PartitionId otherId = cluster.createPartition(1, 2, 3);
         cluster.cutPower(1, 2, 3);
         cluster.getBroker(1).damagedPartitions = List.of(partitionId);
-        cluster.startBrokers(1, 2);
+        cluster.startBrokers(1);
+        declareLost(2);
+        declareLost(3);
         cluster.waitUntil(() -> cluster.getLeaderId(otherId) > 0);
         assertStaysOffline();
-        cluster.startBrokers(3);
+
+        cluster.startBrokers(2, 3);
         cluster.waitUntil(() ->
                 getState().isr().stream().filter(cluster.getImage()::isLive).count() == 3);
         cluster.cutPower(1, 2, 3);
@@ -156,7 +197,7 @@ class RecoveryElectionTest {
         removeCFromIsr();
         cluster.getBroker(1).changesIsr = false;
         cluster.startBrokers(3);
-        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).kill());
+        TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).reboot());
         cluster.getBroker(1).node.kill();
         TestCluster.CONTROLLER_IDS.forEach(cluster::startController);
         cluster.waitUntil(() -> !cluster.isLive(1));
@@ -166,9 +207,7 @@ class RecoveryElectionTest {
         cluster.waitUntil(() -> getState().leader() != null);
     }
 
-    /** The controllers cannot distinguish this from a backup after which the two silent replicas formed the ISR. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void threeOfFiveReplicasElectLeaderAfterTotalOutage() {
         TestCluster largeCluster = new TestCluster(5);
         PartitionId largeId = largeCluster.createPartition(1, 2, 3, 4, 5);
@@ -179,7 +218,7 @@ class RecoveryElectionTest {
         largeCluster.startBrokers(1, 2, 3);
         largeCluster.runForMs(10_000);
 
-        assertThat(largeCluster.getLeaderId(largeId)).isEqualTo(1);
+        assertThat(largeCluster.getLeaderId(largeId)).isBetween(1, 3);
     }
 
     @Test
@@ -217,8 +256,9 @@ class RecoveryElectionTest {
         restartBroker(3, 0, 102);
         waitForLeader(3);
         cluster.killBrokers(3);
-        assertThat(getState().leader()).isNull();
-        assertThat(waitForLeader(2)).isGreaterThan(1_900);
+        assertStaysOffline();
+        declareLost(3);
+        waitForLeader(2);
         assertThat(getState().epoch()).isEqualTo(4);
     }
 
@@ -281,7 +321,8 @@ class RecoveryElectionTest {
         restartBroker(2, 0, 102);
         cluster.runForMs(500);
         cluster.failOverController();
-        assertThat(waitForLeader(2)).isLessThan(2_600);
+        restartBroker(3, 0, 101);
+        assertThat(waitForLeader(2)).isLessThan(600);
     }
 
     @Test
@@ -408,6 +449,11 @@ class RecoveryElectionTest {
         cluster.cutPower(1, 2, 3);
     }
 
+    private void killLeaderLast() {
+        cluster.killBrokers(2, 3);
+        cluster.killBrokers(1);
+    }
+
     private void removeCFromIsr() {
         cluster.killBrokers(3);
         cluster.waitUntil(() -> getState().isr().size() == 2);
@@ -430,7 +476,8 @@ class RecoveryElectionTest {
     }
 
     private void declareLost(int brokerId) {
-        assertThat(cluster.getError(new ControllerRequest.DeclareLost(new BrokerIncarnation(brokerId, 1))))
+        assertThat(cluster.getError(new ControllerRequest.DeclareLost(
+                        cluster.getImage().findBroker(brokerId).identity())))
                 .isEqualTo(ControllerError.NONE);
     }
 

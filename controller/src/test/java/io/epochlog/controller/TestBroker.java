@@ -14,9 +14,11 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.AliasedNetwork;
 import io.epochlog.testkit.SimulatedNode;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -54,6 +56,7 @@ final class TestBroker implements BrokerDiskStatus {
     boolean changesIsr = true;
 
     private final TestCluster cluster;
+    private final List<UUID> provenProcessIds = new ArrayList<>();
 
     TestBroker(TestCluster cluster, int machineId) {
         this.cluster = cluster;
@@ -64,6 +67,12 @@ final class TestBroker implements BrokerDiskStatus {
 
     void startProcess() {
         NodeRuntime runtime = AliasedNetwork.startRuntime(node);
+        ProofFile proofFile = runtime.proofDirectory().openFile("test");
+        if (!proofFile.readContent().hasRemaining()) {
+            provenProcessIds.clear();
+        }
+        proofFile.writeContent(ByteBuffer.allocate(1));
+        provenProcessIds.add(runtime.processId());
         Endpoint endpoint = new Endpoint(
                 "localhost", node.getNodeId() + (refusesConnections ? AliasedNetwork.DUPLICATE_OFFSET : 0));
         client = new ControllerClient(
@@ -88,7 +97,15 @@ final class TestBroker implements BrokerDiskStatus {
 
     void registerIncarnation() {
         client.register(
-                new DiskReport(clusterId, directoryId, walPosition, metadataIndex, false, damagedPartitions), () -> {
+                new DiskReport(
+                        clusterId,
+                        directoryId,
+                        walPosition,
+                        metadataIndex,
+                        false,
+                        damagedPartitions,
+                        List.copyOf(provenProcessIds)),
+                () -> {
                     clusterId = client.getImage().getClusterId();
                     walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);
                     damagedPartitions = List.of();
@@ -98,6 +115,7 @@ final class TestBroker implements BrokerDiskStatus {
 
     void wipeDisk() {
         node.getDisk().wipe();
+        provenProcessIds.clear();
         directoryId = new UUID(cluster.simulation.getRandom().nextLong(), 0);
         clusterId = null;
         walPosition = new WalPosition(0, 0);

@@ -18,6 +18,11 @@ public record BrokerIncarnation(
         return new BrokerIncarnation(brokerId, incarnation, true);
     }
 
+    /** R16: returns whether this ISR member is from recovered metadata, or from metadata that may have been rolled back. */
+    public boolean mayBeOutdated() {
+        return invalid || Generations.isRecoveredIncarnation(incarnation);
+    }
+
     @Override
     public String toString() {
         return brokerId + "#" + incarnation + (invalid ? " (invalid)" : "");

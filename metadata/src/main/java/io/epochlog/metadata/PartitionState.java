@@ -96,6 +96,16 @@ public record PartitionState(
         return false;
     }
 
+    /** R16: like {@link #hasRecoveredMember}, but also after a possible rollback of the metadata. */
+    public boolean hasOutdatedMember() {
+        return isr.stream().anyMatch(BrokerIncarnation::mayBeOutdated);
+    }
+
+    /** R16: returns whether epochs can have started that this state lacks. That ends with the next StartEpoch. */
+    public boolean isIsrUnknown() {
+        return isr.stream().allMatch(BrokerIncarnation::mayBeOutdated);
+    }
+
     public boolean isEpochStarted() {
         return lastStart != null && lastStart.epoch() == epoch;
     }

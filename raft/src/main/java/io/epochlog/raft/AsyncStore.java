@@ -33,6 +33,7 @@ final class AsyncStore implements RaftStore {
     private final EventLoop snapshotLoop;
     private final Disk disk;
     private final LogFile logFile;
+    private final LogProof proof;
     private final Metrics.Histogram syncDuration;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private List<DiskAction> nextBatch = new ArrayList<>();
@@ -46,6 +47,7 @@ final class AsyncStore implements RaftStore {
     private int pendingInstallCount;
     private boolean batchInProgress;
     private boolean possiblyRestored;
+    private boolean proven;
 
     AsyncStore(NodeRuntime runtime, QuorumConfig config) {
         loop = runtime.loop();
@@ -53,13 +55,16 @@ final class AsyncStore implements RaftStore {
         snapshotLoop = runtime.threads().startLoop("raft-snapshot");
         disk = runtime.disk();
         logFile = new LogFile(disk, config);
+        proof = new LogProof(runtime.proofDirectory().openFile(LogProof.STORE_NAME), logFile);
         syncDuration = runtime.metrics().createHistogram("raft_sync_seconds", "Time to write and sync a batch");
     }
 
     void recoverState(Consumer<RecoveredState> callback) {
         runOnDiskThread(logLoop, () -> {
             RecoveredState state = logFile.recoverState();
+            boolean matchesProof = proof.verifyLog(state);
             loop.execute(() -> {
+                proven = matchesProof;
                 term = state.term();
                 durableTerm = term;
                 possiblyRestored = state.possiblyRestored();
@@ -118,6 +123,18 @@ final class AsyncStore implements RaftStore {
         if (possiblyRestored) {
             possiblyRestored = false;
             queueWrite(logFile::clearRestore);
+        }
+    }
+
+    /** R16: returns whether the log has lost nothing since this voter was last caught up. */
+    boolean isProven() {
+        return proven;
+    }
+
+    void setProven(boolean value) {
+        if (proven != value) {
+            proven = value;
+            queueWrite(() -> proof.setProven(value));
         }
     }
 
@@ -211,6 +228,7 @@ final class AsyncStore implements RaftStore {
                 write.run();
             }
             logFile.sync();
+            proof.recordSync();
             syncDuration.recordNanos(logLoop.getMonotonicNanos() - startNanos);
             loop.execute(() -> completeBatch(batch.size()));
         });

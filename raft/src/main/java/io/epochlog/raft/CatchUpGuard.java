@@ -89,6 +89,20 @@ final class CatchUpGuard {
         return localStatusSource.get().isCaughtUp() || hasSufficientReports(isCovered);
     }
 
+    /**
+     * R16: returns whether a log at {@code lastPosition} that this controller supports is proven to hold every entry that
+     * committed with this controller's help. R13 only assumes that, since it trusts disks that may be old.
+     */
+    boolean isSupportProven(LogPosition lastPosition) {
+        Report localReport = createLocalReport();
+        List<Integer> peerIds = listVotingPeerIds();
+        long provenCount = peerIds.stream()
+                .map(reports::get)
+                .filter(report -> report != null && report.proven() && !lastPosition.isBehind(report.position()))
+                .count();
+        return localReport.proven() || 2 * provenCount > peerIds.size() + 1;
+    }
+
     /** Returns the other voters that the local log or a report names. Without any, they are the configured ones. */
     List<Integer> listVotingPeerIds() {
         Set<Integer> voterIds = listNamedVoterIds(createLocalReport());
@@ -168,7 +182,8 @@ final class CatchUpGuard {
                 logEmpty,
                 !logEmpty && state != null && state.membershipDurable() && voterIds.size() == Membership.LARGE_SIZE,
                 status.isCaughtUp(),
-                state == null || state.diskFlagged());
+                state == null || state.diskFlagged(),
+                state != null && state.proven());
     }
 
     /** If {@code logEmpty}, then {@code voterIds} come from the sender's configuration. */
@@ -179,5 +194,6 @@ final class CatchUpGuard {
             boolean logEmpty,
             boolean holdsFiveVoters,
             boolean caughtUp,
-            boolean diskFlagged) {}
+            boolean diskFlagged,
+            boolean proven) {}
 }

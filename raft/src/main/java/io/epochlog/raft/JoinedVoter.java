@@ -42,6 +42,7 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private static final int RETRANSMISSION_MULTIPLIER = 10;
 
     private final VoterContext context;
+    private final RollbackDetector rollbackDetector;
     private final EventLoop loop;
     private final ScaledClock clock;
     private final MemberView members;
@@ -61,8 +62,9 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
     private int divergenceTerm;
     private @Nullable String divergenceReason;
 
-    JoinedVoter(VoterContext context, RecoveredState recovered) {
+    JoinedVoter(VoterContext context, RecoveredState recovered, RollbackDetector rollbackDetector) {
         this.context = context;
+        this.rollbackDetector = rollbackDetector;
         loop = context.runtime().loop();
         clock = new ScaledClock(loop, context.config().settings());
         members = new MemberView(context);
@@ -76,7 +78,10 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
                         "raft_ineligible_ballots_total",
                         "Vote requests dropped because the candidate may lack committed entries");
         stateMachine = new StateMachineAdapter(
-                context, this::getState, recovered.snapshot().position().index());
+                context,
+                rollbackDetector,
+                this::getState,
+                recovered.snapshot().position().index());
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP_ID)
                 .setRestoredState(RaftModels.createRestoredState(
@@ -231,7 +236,10 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
             // R13: a majority persists the candidate's current term, so that a starting voter learns of it.
             raiseTerm(ballot.term() - 1);
         }
-        runTask(() -> node.handle(raftMessage));
+        runTask(() -> {
+            rollbackDetector.recordInbound(message);
+            node.handle(raftMessage);
+        });
         // After a response that acknowledges nothing new, MicroRaft would hold new entries until its next heartbeat.
         FollowerState follower = findFollower(peerId);
         if (message instanceof PeerMessage.AppendAccepted
@@ -250,7 +258,8 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
         if (message instanceof PeerMessage.Append || message instanceof PeerMessage.SnapshotOffer) {
             link.sendMessage(message);
         } else if (message != null && !suspended && isEligible(message) && elections.admitOutbound(peerId, message)) {
-            context.store().runWhenDurable(() -> link.sendMessage(message));
+            PeerMessage markedMessage = rollbackDetector.markOutbound(message);
+            context.store().runWhenDurable(() -> link.sendMessage(markedMessage));
         }
     }
 

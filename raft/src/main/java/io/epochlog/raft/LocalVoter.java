@@ -104,7 +104,8 @@ final class LocalVoter implements PeerLink.Listener {
                                 && !context.store().isWriteHung(),
                         diskFlagged,
                         membership,
-                        context.memberships().isLatestDurable()));
+                        context.memberships().isLatestDurable(),
+                        context.store().isProven()));
     }
 
     @Override
@@ -169,6 +170,7 @@ final class LocalVoter implements PeerLink.Listener {
                 "Another process has run as nodeId={}; catching up again",
                 context.config().localId());
         context.guard().restartRounds();
+        context.store().setProven(false);
         if (joined != null) {
             joined.suspendVoting();
         }
@@ -204,7 +206,7 @@ final class LocalVoter implements PeerLink.Listener {
     /** An earlier release must not start on this log, because it could commit an entry that it cannot decode. */
     private void handleAppendedEntry(FileRecord.Entry entry) {
         context.memberships().recordEntry(entry);
-        if (entry.payload() != null) {
+        if (entry.payload() != null && !RollbackDetector.isMarker(entry.payload())) {
             raiseFeatureVersion(context.listener().readFormatVersion(entry.payload()));
         }
     }
@@ -246,7 +248,7 @@ final class LocalVoter implements PeerLink.Listener {
                 guard.getFenceTerm(),
                 Objects.requireNonNull(recovered).getLastPosition(),
                 context.memberships().getLatest().voterIds());
-        joined = new JoinedVoter(context, recovered);
+        joined = new JoinedVoter(context, recovered, new RollbackDetector(context.guard(), this::getFeatureVersion));
         recovered = null;
         context.links().broadcastStatus();
         joined.startNode();

@@ -113,6 +113,22 @@ final class LogFile {
         restoreMarker.recordSync();
     }
 
+    int getTerm() {
+        return term;
+    }
+
+    LogPosition getLastPosition() {
+        return entries.isEmpty() ? base : entries.getLast().position();
+    }
+
+    boolean containsPosition(LogPosition position) {
+        long entryCount = position.index() - base.index();
+        return entryCount > 0
+                ? entryCount <= entries.size()
+                        && entries.get((int) entryCount - 1).position().equals(position)
+                : position.equals(base);
+    }
+
     void clearRestore() {
         restoreMarker.clearRestore();
     }
@@ -175,15 +191,8 @@ final class LogFile {
     }
 
     private void moveBase(LogPosition newBase) {
-        long coveredCount = newBase.index() - base.index();
-        boolean containsNewBase = coveredCount > 0
-                && coveredCount <= entries.size()
-                && entries.get((int) coveredCount - 1).position().equals(newBase);
-        if (containsNewBase) {
-            entries.subList(0, (int) coveredCount).clear();
-        } else if (!newBase.equals(base)) {
-            entries.clear();
-        }
+        entries.subList(0, containsPosition(newBase) ? (int) (newBase.index() - base.index()) : entries.size())
+                .clear();
         base = newBase;
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface MetadataLog {
     /**
-     * Appends {@code entry}, if this node is still active. Entries appended during one activation commit in order, and
+     * Appends {@code entry}, which is not empty, if this node is still active. Entries appended during one activation commit in order, and
      * those that commit form a prefix. The only results are {@link Listener#applyEntry} and {@link
      * Listener#handleDeactivation}; after the latter the entry may or may not commit.
      */
@@ -84,6 +84,9 @@ public interface MetadataLog {
 
         /** The entry just applied was appended after this process started, so it is not one from a restored disk. */
         default void handleNewEntry() {}
+
+        /** R16: applies a committed marker, before which the log may lack entries that had committed. */
+        default void applyRollbackMarker(long index) {}
 
         /** Returns the feature version of the applied state. It never decreases. */
         default int getFeatureVersion() {

@@ -40,7 +40,7 @@ public final class OfflineLog {
     public NavigableMap<Long, ByteBuffer> listEntries() {
         NavigableMap<Long, ByteBuffer> entries = new TreeMap<>();
         for (FileRecord.Entry entry : state.entries()) {
-            if (entry.payload() != null) {
+            if (entry.payload() != null && !RollbackDetector.isMarker(entry.payload())) {
                 entries.put(entry.position().index(), entry.payload().slice());
             }
         }

@@ -46,6 +46,7 @@ sealed interface PeerMessage {
      * @param fenceTerm the term that the recipient must persist before its reports count, or 0
      * @param diskFlagged whether the sender's disk may have been empty or damaged since the sender last caught up
      * @param membership the last one in the sender's log, or the configured one if that log is empty
+     * @param proven see {@link LogProof}
      */
     record CatchUpState(
             int fenceTerm,
@@ -53,13 +54,23 @@ sealed interface PeerMessage {
             boolean caughtUp,
             boolean diskFlagged,
             Membership membership,
-            boolean membershipDurable) {}
+            boolean membershipDurable,
+            @Since(4) boolean proven) {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}
 
+    /** {@code rollbackPossible} marks a vote whose sender cannot exclude that the candidate lacks a committed entry (R16). */
     @WireTag(4)
-    record BallotResult(boolean preVote, int term, boolean granted) implements PeerMessage {}
+    record BallotResult(
+            boolean preVote,
+            int term,
+            boolean granted,
+            @Since(4) boolean rollbackPossible) implements PeerMessage {
+        BallotResult(boolean preVote, int term, boolean granted) {
+            this(preVote, term, granted, false);
+        }
+    }
 
     @WireTag(5)
     record Append(int term, LogPosition previous, long commitIndex, List<FileRecord.Entry> entries, Sequences sequences)

@@ -22,6 +22,7 @@ final class StateMachineAdapter implements StateMachine {
 
     private final MetadataLog.Listener listener;
     private final AsyncStore store;
+    private final RollbackDetector rollbackDetector;
     private final MembershipHistory memberships;
     private final Supplier<RaftState> stateSource;
 
@@ -36,9 +37,14 @@ final class StateMachineAdapter implements StateMachine {
 
     private boolean caughtUp;
 
-    StateMachineAdapter(VoterContext context, Supplier<RaftState> stateSource, long storedSnapshotIndex) {
+    StateMachineAdapter(
+            VoterContext context,
+            RollbackDetector rollbackDetector,
+            Supplier<RaftState> stateSource,
+            long storedSnapshotIndex) {
         this.listener = context.listener();
         this.store = context.store();
+        this.rollbackDetector = rollbackDetector;
         this.stateSource = stateSource;
         memberships = context.memberships();
         snapshotPolicy = new SnapshotPolicy(context.config().settings());
@@ -84,7 +90,11 @@ final class StateMachineAdapter implements StateMachine {
         }
         RaftState state = stateSource.get();
         int entryTerm = state.log().getLogEntry(commitIndex).getTerm();
-        if (operation instanceof ByteBuffer payload) {
+        boolean isMarker = RollbackDetector.isMarker(operation);
+        if (isMarker) {
+            events.add(() -> listener.applyRollbackMarker(commitIndex));
+        }
+        if (operation instanceof ByteBuffer payload && !isMarker) {
             snapshotPolicy.recordEntry(payload.remaining());
             events.add(() -> listener.applyEntry(commitIndex, payload.slice()));
             if (entryTerm >= fenceTerm) {
@@ -143,13 +153,22 @@ final class StateMachineAdapter implements StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return RaftModels.NO_OPERATION;
+        RaftState state = stateSource.get();
+        return rollbackDetector.createOpeningOperation(
+                state.term(), RaftModels.getPosition(state.log().lastLogOrSnapshotEntry()));
     }
 
     /** R13: an entry of the fence term or later follows everything that was committed before this process started. */
     private void detectCatchUp(int appliedTerm) {
         if (!caughtUp && appliedTerm >= fenceTerm) {
-            events.add(() -> store.runWhenDurable(() -> caughtUp |= appliedTerm >= fenceTerm));
+            events.add(() -> store.runWhenDurable(() -> completeCatchUp(appliedTerm)));
+        }
+    }
+
+    private void completeCatchUp(int appliedTerm) {
+        if (appliedTerm >= fenceTerm) {
+            caughtUp = true;
+            store.setProven(true);
         }
     }
 

@@ -2,7 +2,6 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -14,7 +13,6 @@ import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.RepairSource;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,20 +27,13 @@ public final class AssignedRepairPeers implements RepairPeers {
 
     /** Also starts to answer the other brokers' requests from {@code localSource}. */
     public AssignedRepairPeers(
-            NodeRuntime runtime,
-            ControllerChannel controller,
-            LocalReplicas replicas,
-            RepairSource localSource,
-            LongSupplier restoreIncarnation) {
+            NodeRuntime runtime, ControllerChannel controller, LocalReplicas replicas, RepairSource localSource) {
         this.runtime = runtime;
         this.controller = controller;
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
             RepairResponder responder = new RepairResponder(
-                    connection,
-                    localSource,
-                    runtime.loop(),
-                    new LogCompleteness(controller, replicas, restoreIncarnation));
+                    connection, localSource, runtime.loop(), new LogCompleteness(controller, replicas));
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });
@@ -78,8 +69,8 @@ public final class AssignedRepairPeers implements RepairPeers {
     /**
      * Only a leader must, because it cannot replicate past the batch; its followers then truncate (R6). After a restart the
      * high watermark is too low, so the leader needs more evidence that the batch is uncommitted: its epoch has committed,
-     * a member of the recorded ISR or every other replica lacks the batch, or an operator has accepted a loss by forcing this
-     * leader's election. A recovered ISR can be outdated (R16).
+     * a proven member of the recorded ISR lacks the batch, or an operator has accepted a loss by forcing this
+     * leader's election.
      */
     @Override
     public boolean mustDiscardSuffix(PartitionId partitionId, int batchEpoch, List<Integer> lackingBrokerIds) {
@@ -90,9 +81,7 @@ public final class AssignedRepairPeers implements RepairPeers {
                 && (leader.isEpochCommitted()
                         || lackingBrokerIds.stream()
                                 .map(state::findIsrMember)
-                                .anyMatch(member ->
-                                        member != null && !Generations.isRecoveredIncarnation(member.incarnation()))
-                        || includesAllPeers(partitionId, lackingBrokerIds)
+                                .anyMatch(member -> member != null && !member.mayBeOutdated())
                         || (batchEpoch < state.epoch()
                                 && state.epoch() == state.lastForcedEpoch()
                                 && hasLivePeer(state)));

@@ -62,9 +62,11 @@ final class RepairResponder implements PeerListener {
         connection.close();
     }
 
-    /** The requester takes a batch that is not in this log for uncommitted, so a log that has lost data never says that. */
+    /** The requester takes a batch that is not in this log for uncommitted, so only a proven ISR member says that of a batch that may be. */
     private void answerRangeRequest(RangeRequest request) {
-        boolean complete = completeness.isLogComplete(request.partitionId());
+        boolean complete = request.committed()
+                ? completeness.isLogIntact(request.partitionId())
+                : completeness.isCurrentMember(request.partitionId());
         source.readRange(request, copy -> {
             if (copy == null || copy.inLog() || complete) {
                 sendRange(copy);
@@ -75,8 +77,8 @@ final class RepairResponder implements PeerListener {
                 sendRange(inconclusiveCopy);
                 return;
             }
-            completeness.confirmCredibility(request.partitionId(), credible -> {
-                if (credible) {
+            completeness.confirmProof(request.partitionId(), proven -> {
+                if (proven) {
                     // The log can have caught up and rejoined the ISR since the first read.
                     source.readRange(request, this::sendRange);
                 } else {

@@ -95,6 +95,7 @@ final class FaultInjector {
         operator.restoreThrottle();
         network.clearCorruptionRates();
         restoreOperator.recordFaultsEnd();
+        new BlockedLeaderOperator(cluster, faultyBrokerId).scheduleCheck();
         network.unblockAllLinks();
         resetDelay();
         for (int nodeId : cluster.listNodeIds()) {

@@ -137,14 +137,6 @@ public final class WalLogStore implements LogStore {
         return new LocalRepairSource(context, journal);
     }
 
-    /**
-     * Returns the first incarnation since the directory was last found to be a copy: 0 if it never was, and {@link Long#MAX_VALUE}
-     * until that incarnation begins. The logs can lack records that earlier incarnations acknowledged.
-     */
-    public long getRestoreIncarnation() {
-        return verifier.getRestoreIncarnation();
-    }
-
     /** R14: starts the scrub and the repair of damage. Blocks; call it once, after {@link #open}. */
     public void startRepairs(RepairPeers peers, ScrubSettings settings, Metrics metrics) {
         Scrubber scrubber = new Scrubber(context, journal, settings, metrics);
@@ -169,7 +161,7 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public void beginIncarnation(UUID clusterId, long incarnation, DiskReport report, Runnable onDurable) {
-        verifier.recordIncarnation(incarnation);
+
         WalEntry entry =
                 new WalEntry.BeginIncarnation(incarnation, report.allPartitionsDamaged(), report.damagedPartitions());
         Runnable discardDamage =

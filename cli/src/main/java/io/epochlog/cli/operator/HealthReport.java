@@ -36,6 +36,18 @@ public record HealthReport(
         return new HealthReport(cluster, List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
     }
 
+    /** Adds the command that ends the wait for each awaited broker. {@code connectionArguments} are as a shell reads them. */
+    public String formatWithCommands(String connectionArguments) {
+        StringBuilder text = new StringBuilder(formatSummary());
+        if (!awaitedBrokers.isEmpty()) {
+            text.append("\nStart the brokers that elections wait for. Only if a broker's disk is gone for good, run:");
+        }
+        for (int brokerId : awaitedBrokers) {
+            text.append("\n  epochlog broker declare-lost " + brokerId + " --accept-data-loss " + connectionArguments);
+        }
+        return text.toString();
+    }
+
     public String formatSummary() {
         return cluster.hasResult()
                 ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)

@@ -23,6 +23,8 @@ class HealthQueryTest {
         HealthReport report = new HealthQuery(view).fetchReport(Duration.ofSeconds(1));
 
         assertThat(report.formatSummary()).contains("brokers that elections wait for, unless declared lost (1): 1");
+        assertThat(report.formatWithCommands("--bootstrap-server host:2"))
+                .endsWith("\n  epochlog broker declare-lost 1 --accept-data-loss --bootstrap-server host:2");
     }
 
     @Test

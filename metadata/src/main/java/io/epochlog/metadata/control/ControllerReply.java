@@ -57,12 +57,14 @@ public sealed interface ControllerReply {
      * @param positions the reports so far, by broker ID
      * @param credibleBrokerIds the replicas whose report is, or would be, credible
      * @param missingBrokerIds the replicas that have neither reported nor been declared lost
+     * @param provenBrokerIds the credible replicas that are proven to hold every committed record
      */
     record RecoveryStatus(
             PartitionId partitionId,
             Map<Integer, LogPosition> positions,
             List<Integer> credibleBrokerIds,
-            List<Integer> missingBrokerIds) {}
+            List<Integer> missingBrokerIds,
+            @Since(4) List<Integer> provenBrokerIds) {}
 
     /** The replicas that each partition had before its reassignment in progress. */
     @WireTag(40)

@@ -156,6 +156,16 @@ final class ClusterScenario extends Scenario {
         awaitLeader(epochLabel, survivorId);
     }
 
+    /** Waits until the controller has found the broker failed, and declares it lost through broker {@code senderId}. */
+    void declareLost(int senderId, int brokerId) {
+        waitUntil(() -> !getImage().findBroker(brokerId).live());
+        assertThat(callController(
+                        senderId,
+                        new ControllerRequest.DeclareLost(
+                                getImage().findBroker(brokerId).identity())))
+                .isInstanceOf(ControllerReply.Success.class);
+    }
+
     void recoverBrokers(int... brokerIds) {
         startBrokers(brokerIds);
         waitUntil(cluster::isHealthy);

@@ -99,8 +99,12 @@ final class DamageTest {
         checkpointAndRestart(REPLICA_IDS);
         flipBit(A, Scenario.PARTITION_ID, 3);
         scenario.simulation.getNetwork().unblockAllLinks();
+        // The first proven member that reports is elected.
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 1_000));
         scenario.cluster.startAllNodes();
-        awaitIdenticalLogs(3, REPLICA_IDS);
+        // After its cut, A is not credible, and another proven member leads.
+        awaitIdenticalLogs(2, REPLICA_IDS);
+        assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
     }
 
@@ -129,7 +133,7 @@ final class DamageTest {
     }
 
     @Test
-    void memberThatRestartedAtFeatureVersionOneShowsThatADamagedBatchIsUncommitted() {
+    void memberThatRestartedBeforeTheFinalizationIsNoEvidenceThatADamagedBatchIsUncommitted() {
         startAtFeatureVersionOne();
         commitBatches(1);
         scenario.runForMs(500);
@@ -140,9 +144,12 @@ final class DamageTest {
         flipBit(A, Scenario.PARTITION_ID, 1);
         scenario.simulation.getNetwork().unblockAllLinks();
 
-        assertThat(scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS))
-                .isTrue();
-        assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(2);
+
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, A)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
         awaitIdenticalLogs(1, REPLICA_IDS);
     }
@@ -188,32 +195,22 @@ final class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void memberOnABlockSnapshotIsNoEvidenceThatADamagedBatchIsUncommitted() {
-        boolean hasLostRecords = Scenario.runSetUp(() -> {
-            scenario.getNode(B).getDisk().restoreBlockSnapshot(commitAfterUnrecordedBackup());
-            try {
-                startWithDamagedOnlyCopy();
-                return false;
-            } catch (AssertionError violation) {
-                assertThat(violation)
-                        .hasMessageStartingWith("P1 ")
-                        .hasMessageContaining("logEndOffset=3 lacks records");
-                return true;
-            }
-        });
-        assertThat(hasLostRecords).isFalse();
+        scenario.getNode(B).getDisk().restoreBlockSnapshot(commitAfterUnrecordedBackup());
+        startWithDamagedOnlyCopy();
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(6);
+        assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isEmpty();
     }
 
     @Test
     void restoredMembersThatRejoinedShowThatADamagedBatchIsUncommitted() {
         for (int brokerId : List.of(B, C)) {
             scenario.runForMs(1_000);
-            scenario.getNode(brokerId).kill();
+            scenario.getNode(brokerId).reboot();
             SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
             disk.restoreSnapshot(disk.captureSnapshot());
             scenario.recoverBrokers(brokerId);
-            scenario.waitUntil(() -> !disk.listFiles("wal/restored-").isEmpty());
         }
 
         leaderDiscardsDamagedBatchThatNoFollowerReceived();

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.NodeSettings;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
@@ -187,7 +186,6 @@ final class LostFileTest {
 
     /** A and B are in the same state as if the last batch had never been sent, in which case they must elect a leader. */
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void recordsSurviveIfTwoDisksDropThemWhileTheThirdReplicaIsDown() {
         SimulatedDisk.Snapshot earlierA = disk.captureSnapshot();
         SimulatedDisk.Snapshot earlierB = scenario.getNode(B).getDisk().captureSnapshot();

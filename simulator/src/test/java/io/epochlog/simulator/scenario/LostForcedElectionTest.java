@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * After a recovery, only broker C's log has the last epoch, and the other two are longer. Either C was forced to lead and lacks
@@ -78,19 +76,32 @@ final class LostForcedElectionTest {
 
     /** No running node has evidence of the epoch of broker C. */
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void committedOffsetsAreNotReusedIfTheOnlyLogWithTheirEpochIsDown() {
-        Scenario.runSetUp(() -> {
-            restoreFollowerOfCleanElection();
-            recoverWithoutNewestImage(false);
-            scenario.runForMs(2_000);
-            scenario.getNode(C).kill();
-            scenario.runForMs(2_000);
-            return scenario;
-        });
+        stopOnlyLogWithTheLastEpoch();
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, A)))
+                .asString()
+                .contains("brokers [2] have not reported their logs");
+
+        scenario.startBrokers(C);
+        forceElectionOfOfflinePartition();
+        assertThat(scenario.getState().offsetGaps())
+                .extracting(OffsetGap::startOffset)
+                .containsExactly(7L);
+    }
+
+    /** Broker A has the same disk as if its tail had been committed, so it must keep that tail. */
+    @Test
+    void forcedLeaderKeepsItsTailOnceTheOtherReplicasAreDeclaredLost() {
+        stopOnlyLogWithTheLastEpoch();
+        scenario.getNode(B).kill();
+        scenario.declareLost(A, B);
+        scenario.declareLost(A, C);
 
         scenario.forceElection(3, A);
-        scenario.runForMs(2_000);
+
+        assertThat(scenario.getState().offsetGaps())
+                .extracting(OffsetGap::startOffset)
+                .containsExactly(14L);
     }
 
     @Test
@@ -101,6 +112,14 @@ final class LostForcedElectionTest {
 
         scenario.runForMs(10_000);
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
+    }
+
+    private void stopOnlyLogWithTheLastEpoch() {
+        restoreFollowerOfCleanElection();
+        recoverWithoutNewestImage(false);
+        scenario.runForMs(2_000);
+        scenario.getNode(C).kill();
+        scenario.runForMs(2_000);
     }
 
     private void forceElectionOfOfflinePartition() {
@@ -122,6 +141,10 @@ final class LostForcedElectionTest {
         scenario.partitionNode(A, List.of(C));
         scenario.sendRecords(A, 10);
         scenario.awaitLog("1:[0,14)", A, B);
+        // A batch in flight would otherwise reach C once its link is unblocked.
+        scenario.simulation.getNetwork().resetConnections(A, C);
+        scenario.waitUntil(() -> scenario.getLog(A).getDurablePosition().offset() == 14
+                && scenario.getLog(B).getDurablePosition().offset() == 14);
         scenario.getNode(B).kill();
         scenario.getNode(A).kill();
         SimulatedDisk.Snapshot backup = scenario.getNode(B).getDisk().captureSnapshot();

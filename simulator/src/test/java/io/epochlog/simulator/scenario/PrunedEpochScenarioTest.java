@@ -202,6 +202,7 @@ final class PrunedEpochScenarioTest {
         List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.startBrokers(B, C);
+        scenario.declareLost(B, A);
         scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
         scenario.recoverBrokers(A);
         int leaderId = scenario.getLeaderId();
@@ -507,6 +508,7 @@ final class PrunedEpochScenarioTest {
 
     private void restartFirstLeaderUnassigned(int epochCount) {
         scenario.startBrokers(B, C);
+        scenario.declareLost(B, A);
         scenario.waitUntil(() -> scenario.getState().lastRecoveryEpoch() >= 0);
         runEpochs(scenario.getLeaderId(), epochCount);
         scenario.callController(B, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(B, C, Scenario.D)));

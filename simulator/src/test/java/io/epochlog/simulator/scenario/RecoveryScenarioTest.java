@@ -410,6 +410,7 @@ final class RecoveryScenarioTest {
             scenario.getNode(B).getDisk().wipe();
         }
         scenario.startBrokers(A);
+        declareLost(C, B);
         scenario.runForMs(1_000);
         executeRequest(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
         scenario.startBrokers(B);

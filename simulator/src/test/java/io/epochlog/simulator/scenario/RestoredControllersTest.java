@@ -127,25 +127,27 @@ final class RestoredControllersTest {
         }
     }
 
-    /** Every running node has the same disk as after a power loss at the time of the snapshots, when FA6 requires a leader. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void controllersOnBlockSnapshotsWaitForTheSilentBroker() {
-        int activeControllerId = Scenario.runSetUp(() -> {
-            restoreControllersAndOneBroker(SimulatedDisk::restoreBlockSnapshot);
-            return waitForActivation();
-        });
-        assertThat(activeControllerId).isEqualTo(-1);
+        restoreControllersAndOneBroker(SimulatedDisk::restoreBlockSnapshot);
+        assertNoLeaderIsElected();
+
+        startNodes(List.of(A));
+        assertHalted();
+        recoverMetadata();
+        scenario.awaitLog("1:[0,10)", A, B, C);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void brokersThatWereDeclaredLostDoNotActivateControllersOnBlockSnapshots() {
-        int activeControllerId = Scenario.runSetUp(() -> {
-            restoreControllersAndStartLostBrokers(SimulatedDisk::restoreBlockSnapshot);
-            return waitForActivation();
-        });
-        assertThat(activeControllerId).isEqualTo(-1);
+    void brokersThatWereDeclaredLostAreNotElectedByControllersOnBlockSnapshots() {
+        restoreControllersAndStartLostBrokers(SimulatedDisk::restoreBlockSnapshot);
+        assertNoLeaderIsElected();
+
+        startNodes(List.of(A, 3, 4));
+        assertHalted();
+        recoverMetadata();
+        scenario.waitUntil(() -> scenario.getLeaderId() >= 0);
+        scenario.awaitLog("1:[0,10)", A, 3, 4);
     }
 
     @ParameterizedTest(name = "originalControllerId={0}")
@@ -352,6 +354,7 @@ final class RestoredControllersTest {
     private void assertElectionWithoutFirstBroker() {
         startNodes(List.of(B, C, 100, 101, 102));
         assertThat(waitForActivation()).isPositive();
+        scenario.declareLost(B, A);
         scenario.waitUntil(() -> scenario.getLeaderId() > A);
         scenario.awaitLog("1:[0,10)", B, C);
     }
@@ -362,6 +365,17 @@ final class RestoredControllersTest {
         scenario.waitUntil(
                 () -> scenario.cluster.findActiveControllerId() >= 0 || scenario.simulation.getNowMs() >= deadlineMs);
         return scenario.cluster.findActiveControllerId();
+    }
+
+    private void assertNoLeaderIsElected() {
+        assertThat(waitForActivation()).isPositive();
+        assertThat(scenario.simulation.tryRunUntil(() -> scenario.getLeaderId() > A, 10_000))
+                .isFalse();
+    }
+
+    private void assertHalted() {
+        scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() < 0);
+        assertInactive("does not descend");
     }
 
     private void assertInactive(String expectedReason) {

@@ -29,7 +29,6 @@ public final class StartupVerifier {
     private static final int MAX_FULL_CHECK_COUNT = 2;
     private static final long ALL_CHECKS_TIMEOUT_MS = 500;
     private static final long POLL_INTERVAL_MS = 10;
-    private static final long PENDING_INCARNATION = Long.MAX_VALUE;
 
     /**
      * A change of a segment's inode can also be a chown, on every broker. So after this time its check continues in the
@@ -47,9 +46,7 @@ public final class StartupVerifier {
     private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
 
     private final ChangedExtentSearch extentSearch;
-    private final boolean copied;
     private BooleanSupplier findingsSaved = () -> true;
-    private long restoreIncarnation;
     private boolean started;
     private boolean renewalScheduled;
 
@@ -78,8 +75,7 @@ public final class StartupVerifier {
         extentSearch = new ChangedExtentSearch(context, journal.getState(), verifiedTimes.extentTimeMs());
         extentSearch.awaitResult(_ -> journal.getCheckpointer().enableCleanup());
         List<String> walNames = context.disk().listDirectory(DataDirectory.WAL);
-        copied = !CopyMarker.listCopiedMarkers(context.disk(), walNames).isEmpty();
-        restoreIncarnation = copied ? PENDING_INCARNATION : RestoreIncarnationMarker.readIncarnation(walNames);
+        boolean copied = !CopyMarker.listCopiedMarkers(context.disk(), walNames).isEmpty();
         if (copied) {
             LOG.warn("The data directory is a copy; each replica is read in full before it joins its ISR");
         }
@@ -104,16 +100,6 @@ public final class StartupVerifier {
         }
     }
 
-    public long getRestoreIncarnation() {
-        return restoreIncarnation;
-    }
-
-    public void recordIncarnation(long incarnation) {
-        if (restoreIncarnation == PENDING_INCARNATION) {
-            restoreIncarnation = incarnation;
-        }
-    }
-
     /** {@code condition} states whether all reported damage is in the {@link ScrubStateFile}. */
     public void setFindingsSavedCondition(BooleanSupplier condition) {
         findingsSaved = condition;
@@ -133,12 +119,10 @@ public final class StartupVerifier {
     /** The markers stay until all checks are complete and their findings are durable, so that an earlier crash repeats them. */
     private void renewMarkerAfterChecks() {
         if (newestFileChecks.runningCount + changedSegmentChecks.runningCount + fullChecks.runningCount > 0
-                || restoreIncarnation == PENDING_INCARNATION
                 || !findingsSaved.getAsBoolean()) {
             context.loop().scheduleMs(POLL_INTERVAL_MS, this::renewMarkerAfterChecks);
         } else {
-            long incarnation = restoreIncarnation;
-            context.threads().getMaintenanceThread().execute(() -> renewMarker(incarnation));
+            context.threads().getMaintenanceThread().execute(this::renewMarker);
         }
     }
 
@@ -190,11 +174,8 @@ public final class StartupVerifier {
         });
     }
 
-    private void renewMarker(long incarnation) {
+    private void renewMarker() {
         try {
-            if (copied) {
-                RestoreIncarnationMarker.writeIncarnation(context.disk(), incarnation);
-            }
             VerificationMarker.deleteMarkers(context.disk());
             CopyMarker.renewMarker(context.disk());
         } catch (IOException e) {

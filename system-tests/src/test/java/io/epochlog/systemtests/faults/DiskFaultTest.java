@@ -7,11 +7,13 @@ import io.epochlog.launcher.LocalCluster;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,13 +75,12 @@ class DiskFaultTest {
                 cluster.rollbackDisk(0);
                 control.startBroker(0);
                 assertOffline(load);
-                // One credible report and one missing replica are not sufficient either.
+                // Its restart is proven, so the elections do not wait for broker 2.
                 control.startBroker(1);
-                assertOffline(load);
-                control.startBroker(2);
             });
-            assertThat(control.sumControllerMetric("controller_recovery_elections_total"))
+            assertThat(control.sumControllerMetric("controller_proven_elections_total"))
                     .isPositive();
+            control.startBroker(2);
             load.verifyHistory();
         }
     }
@@ -93,9 +94,12 @@ class DiskFaultTest {
                 control.killTogether(BROKER_IDS);
                 cluster.wipeDisk(0);
                 cluster.wipeDisk(2);
+                deleteProofFiles(1);
                 control.startBroker(0);
                 control.startBroker(1);
                 assertOffline(load);
+                assertThat(control.runCommand("cluster", "health").output())
+                        .contains("epochlog broker declare-lost 2 --accept-data-loss --bootstrap-server ");
                 control.runCommand("broker", "declare-lost", "2", "--accept-data-loss")
                         .assertSuccess();
             });
@@ -141,6 +145,18 @@ class DiskFaultTest {
     private void assertOffline(VerifiedLoad load) throws InterruptedException {
         load.assertWritesRefused(OFFLINE_DURATION);
         assertThat(control.fetchLeaderIds(load.getTopic())).containsOnly(-1);
+    }
+
+    /** Has the effect of a reboot of the broker's host. */
+    private void deleteProofFiles(int brokerId) throws IOException {
+        Path dataDirectory = fixture.getCluster().getDirectory().getDataDirectory(brokerId);
+        String pathHash = UUID.nameUUIDFromBytes(
+                        dataDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8))
+                .toString();
+        Files.delete(Path.of(
+                System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"),
+                "epochlog-" + Files.getAttribute(dataDirectory, "unix:uid"),
+                brokerId + "-" + pathHash + ".wal"));
     }
 
     /** Flips one bit in the first batch of every segment. */

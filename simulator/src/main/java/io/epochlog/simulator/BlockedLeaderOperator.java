@@ -1,0 +1,64 @@
+package io.epochlog.simulator;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.PartitionLeader;
+import io.epochlog.testkit.SimulatedNode;
+import java.util.List;
+
+/**
+ * R14: a leader with a damaged batch that no other replica holds needs an operator, unless a proven member lacks the batch. This
+ * operator replaces the faulty disk. Unlike a forced election, that exempts no record from the checks.
+ */
+record BlockedLeaderOperator(SimulatedCluster cluster, int faultyBrokerId) {
+    /** Longer than any repair takes once the faults have ended. */
+    private static final long DELAY_MS = 10_000;
+
+    void scheduleCheck() {
+        cluster.getSimulation().scheduleMs(DELAY_MS, () -> {
+            for (Topic topic : cluster.getImage().getTopics()) {
+                for (int index = 0; index < topic.partitions().size(); index++) {
+                    checkPartition(new PartitionId(topic.id(), index));
+                }
+            }
+        });
+    }
+
+    private void checkPartition(PartitionId partitionId) {
+        if (!isBlocked(partitionId)) {
+            return;
+        }
+        ControllerRequest request =
+                new ControllerRequest.GetLineage(partitionId, ControllerRequest.GetLineage.CREDIBLE_MEMBERS);
+        cluster.sendRequest(faultyBrokerId, request, reply -> {
+            if (reply instanceof ControllerReply.ControllerStatus status
+                    && status.recoveries().getFirst().provenBrokerIds().equals(List.of(faultyBrokerId))) {
+                cluster.getSimulation().scheduleMs(0, () -> replaceDiskIfBlocked(partitionId));
+            }
+        });
+    }
+
+    private boolean isBlocked(PartitionId partitionId) {
+        SimulatedBroker broker = cluster.findBroker(faultyBrokerId);
+        PartitionLeader leader =
+                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        return leader != null
+                && !leader.isEpochCommitted()
+                && getNode().getMetrics().readGauge("storage_damaged_ranges") > 0;
+    }
+
+    private void replaceDiskIfBlocked(PartitionId partitionId) {
+        if (isBlocked(partitionId)) {
+            cluster.getTimeline().recordEvent(partitionId, "emptying the blocked leader=" + faultyBrokerId);
+            getNode().kill();
+            getNode().getDisk().wipe();
+            cluster.startNode(faultyBrokerId);
+        }
+    }
+
+    private SimulatedNode getNode() {
+        return cluster.getSimulation().getNode(faultyBrokerId);
+    }
+}
