@@ -124,8 +124,11 @@ final class ActiveGroups {
         machine.logMembership();
         if (machine.isIdle()) {
             stopMachine(machine);
-            shard.getSuccessorOffsets().handleEmptyGroup(machine.getGroupId());
             return true;
+        }
+        boolean isFirstOperation = machine.getHeapBytes() == 0;
+        if (isFirstOperation) {
+            shard.getSuccessorOffsets().handleGroupStart(machine.getGroupId());
         }
         // Admission cannot foresee assignments, which also grow with the topics.
         MemberMemory memory = thread.getMemberMemory();

@@ -194,6 +194,9 @@ final class GroupAdminApi {
             shard.getTransactions().getPendingOffsets().removeGroup(groupId);
             shard.getOffsets().removeGroupIfEmpty(groupId);
         }
+        if (result.errorCode() == Errors.NONE.code() || result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()) {
+            shard.getSuccessorOffsets().handleGroupDeletion(groupId);
+        }
         return result;
     }
 

@@ -78,9 +78,10 @@ final class ShardRouter {
         }
     }
 
-    /** A session must not expire before {@link SuccessorOffsets} sees a recreation, and the committed offset gauge subtracts gaps. */
+    /** A session must not expire before {@link SuccessorOffsets} sees a deletion or creation, and the committed offset gauge subtracts gaps. */
     private static boolean affectsIdleShards(MetadataRecord record) {
         return record instanceof MetadataRecord.PutTopic
+                || record instanceof MetadataRecord.PutDeletedName
                 || (record instanceof MetadataRecord.PutPartition put
                         && put.state().lastForcedEpoch() >= 0);
     }

@@ -19,11 +19,12 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R12: a group that has members from a topic's deletion until its recreation gets the successor's first offsets. Without them, a
+ * R12: a group that has members at a topic's deletion gets the successor's first offsets. Without them, a
  * member that rejoins with {@code auto.offset.reset=latest} would skip records. Confined to the group thread.
  *
  * <p>The offsets log holds the index of the last deletion whose markers it has, ahead of every later change of a group. A
@@ -60,16 +61,11 @@ final class SuccessorOffsets {
         }
         Set<String> staleGroupIds = new TreeSet<>();
         for (DeletionMarker marker : listMarkers()) {
-            TopicMetadata successor =
-                    shard.getTopics().topicMetadata(marker.topicName()).orElse(null);
+            TopicMetadata successor = groups.getGroupIds().contains(marker.groupId()) ? replaceMarker(marker) : null;
             if (successor != null) {
-                storeFirstOffsets(marker.groupId(), successor);
-                removeMarker(marker);
                 if (shard.getTopics().mayReuseOffsets(successor)) {
                     staleGroupIds.add(marker.groupId());
                 }
-            } else if (!groups.getGroupIds().contains(marker.groupId())) {
-                removeMarker(marker);
             } else if (shard.getTopics().getFeatureVersion() >= FeatureVersion.V4
                     && markers.findValue(marker) == null) {
                 markers.putValue(marker, marker);
@@ -80,10 +76,27 @@ final class SuccessorOffsets {
                 groups.removeMembers(groupId, "their positions may be in a topic that an earlier release recreated"));
     }
 
-    /** {@code auto.offset.reset} applies to a group that starts again. */
-    void handleEmptyGroup(String groupId) {
-        List.copyOf(markedNamesByGroupId.getOrDefault(groupId, Set.of()))
-                .forEach(topicName -> removeMarker(new DeletionMarker(groupId, topicName)));
+    /**
+     * Must follow the join of a group's first member. An empty group keeps its markers, because KafkaJS leaves and restarts while
+     * its topic is absent. It gets no offsets meanwhile, which would show a lag if it never returns.
+     */
+    void handleGroupStart(String groupId) {
+        listMarkers(groupId).forEach(this::replaceMarker);
+    }
+
+    void handleGroupDeletion(String groupId) {
+        listMarkers(groupId).forEach(this::removeMarker);
+    }
+
+    /** Returns the successor whose first offsets have replaced {@code marker}, or null if it does not exist yet. */
+    private @Nullable TopicMetadata replaceMarker(DeletionMarker marker) {
+        TopicMetadata successor =
+                shard.getTopics().topicMetadata(marker.topicName()).orElse(null);
+        if (successor != null) {
+            storeFirstOffsets(marker.groupId(), successor);
+            removeMarker(marker);
+        }
+        return successor;
     }
 
     /** Offsets count like a subscription, since a client that sees the deletion first can have unsubscribed because of it. */
@@ -151,8 +164,14 @@ final class SuccessorOffsets {
     }
 
     private List<DeletionMarker> listMarkers() {
-        return markedNamesByGroupId.entrySet().stream()
-                .flatMap(entry -> entry.getValue().stream().map(name -> new DeletionMarker(entry.getKey(), name)))
+        return markedNamesByGroupId.keySet().stream()
+                .flatMap(groupId -> listMarkers(groupId).stream())
+                .toList();
+    }
+
+    private List<DeletionMarker> listMarkers(String groupId) {
+        return markedNamesByGroupId.getOrDefault(groupId, Set.of()).stream()
+                .map(topicName -> new DeletionMarker(groupId, topicName))
                 .toList();
     }
 

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,20 @@ class DiscardedPositionTest {
     }
 
     @Test
+    void storesFirstOffsetForMemberWhoseSessionExpiresWhileTopicIsAbsent() {
+        member.sessionTimeoutMs = 2_000;
+        fixture.awaitResponse(member.joinAndSync());
+        deleteTopic();
+        fixture.simulation.runForMs(2L * member.sessionTimeoutMs);
+        createSuccessor();
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        member.memberId = "";
+        fixture.awaitResponse(member.joinAndSync());
+
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
+    }
+
+    @Test
     void keepsFirstOffsetOfMemberWhoseSessionExpiresAfterRecreation() {
         fixture.awaitResponse(member.joinAndSync());
         recreateTopic();
@@ -89,14 +104,29 @@ class DiscardedPositionTest {
         assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
     }
 
-    @Test
-    void storesNoFirstOffsetAfterGroupWasEmpty() {
-        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"));
-        deleteTopic();
-        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first").setMemberEpoch(-1));
-        fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "second"));
+    /** KafkaJS leaves its group and restarts when its topic is absent for a few seconds. The longer pause expires the group. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 1_300_000})
+    void storesFirstOffsetWhenGroupThatEmptiedAfterDeletionStartsAgain(long pauseMs) {
+        leaveAfterDeletion();
+        fixture.simulation.runForMs(pauseMs);
+        createSuccessor();
+        assertThat(client.fetchOffsets()).isEmpty();
+        fixture.restartBroker();
+        fixture.awaitResponse(member.joinAndSync());
+
+        assertThat(client.fetchOffsets(0)).containsExactly(FIRST_OFFSET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 1_300_000})
+    void storesNoFirstOffsetAfterGroupWasDeleted(long pauseMs) {
+        leaveAfterDeletion();
+        fixture.simulation.runForMs(pauseMs);
+        fixture.call(new DeleteGroupsRequestData().setGroupsNames(List.of("billing")), 2);
         fixture.failOver();
         createSuccessor();
+        fixture.awaitResponse(member.joinAndSync());
 
         assertThat(client.fetchOffsets(0)).containsExactly(-1L);
     }
@@ -176,6 +206,13 @@ class DiscardedPositionTest {
                 .setGenerationIdOrMemberEpoch(member.generationId);
         request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
         return fixture.awaitResponse(client.sendCommit(request, 9));
+    }
+
+    private void leaveAfterDeletion() {
+        fixture.awaitResponse(member.joinAndSync());
+        deleteTopic();
+        assertThat(member.leaveGroup()).isEqualTo(Errors.NONE);
+        member.memberId = "";
     }
 
     private void recreateTopic() {
