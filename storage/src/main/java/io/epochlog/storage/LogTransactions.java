@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The transactions of one log. They are a function of its batches: a transactional batch belongs to the next marker of its
  * producer. Confined to the state thread.
+ *
+ * <p>A list of aborts is ascending, and each entry begins at its transaction's first batch among those that were read. KafkaJS
+ * needs that: it does not sort the list, and applies at most one entry per record.
  */
 public interface LogTransactions {
     /** Returns false while the open transactions are being recomputed, after committed batches were removed or found damaged. */
@@ -19,7 +22,7 @@ public interface LogTransactions {
 
     List<TransactionRange> listOpenTransactions();
 
-    /** Returns the aborted transactions that overlap the stable batches that {@link PartitionLog#measureCached} has just measured. */
+    /** Returns the aborted transactions that have records in the stable batches that {@link PartitionLog#measureCached} has just measured. */
     List<TransactionRange> listCachedAborts(long offset, int sizeBytes);
 
     /**

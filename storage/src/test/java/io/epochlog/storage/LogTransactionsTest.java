@@ -191,10 +191,12 @@ class LogTransactionsTest {
         Set<Long> abortingIds = new HashSet<>();
         for (ByteBuffer batch : TestBatches.splitBatches(batches)) {
             int offset = (int) BatchHeader.getBaseOffset(batch, 0);
-            remaining.stream()
-                    .filter(range -> range.firstOffset() <= offset)
-                    .forEach(range -> abortingIds.add(range.producerId()));
-            remaining.removeIf(range -> range.firstOffset() <= offset);
+            if (!remaining.isEmpty() && remaining.getFirst().firstOffset() <= offset) {
+                abortingIds.add(remaining.removeFirst().producerId());
+            }
+            assertThat(remaining)
+                    .as("entries that KafkaJS has not applied at offset=%d", offset)
+                    .allMatch(range -> range.firstOffset() > offset);
             Entry entry = entries.get(offset);
             if (entry.kind() == Kind.ABORT) {
                 abortingIds.remove(entry.producerId());

@@ -99,10 +99,17 @@ public final class ReadCommittedActor extends ClientActor {
                         "a fetch returned offset=" + batch.lastOffset() + " with lastStableOffset="
                                 + partition.lastStableOffset());
             }
-            remainingAborts.stream()
-                    .filter(abort -> abort.firstOffset() <= batch.lastOffset())
-                    .forEach(abort -> abortingProducerIds.add(abort.producerId()));
-            remainingAborts.removeIf(abort -> abort.firstOffset() <= batch.lastOffset());
+            if (!remainingAborts.isEmpty() && remainingAborts.getFirst().firstOffset() <= batch.baseOffset()) {
+                abortingProducerIds.add(remainingAborts.removeFirst().producerId());
+            }
+            // Java applies all due entries, and KafkaJS only the first one of the list.
+            if (remainingAborts.stream().anyMatch(abort -> abort.firstOffset() <= batch.lastOffset())) {
+                throw new PromiseViolation(
+                        "transaction",
+                        null,
+                        "clients differ at offset=" + batch.baseOffset() + " with abortedTransactions="
+                                + partition.abortedTransactions());
+            }
             if (batch.isControlBatch()) {
                 if (ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
                     abortingProducerIds.remove(batch.producerId());

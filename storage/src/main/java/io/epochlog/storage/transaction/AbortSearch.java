@@ -5,11 +5,11 @@ import io.epochlog.storage.TransactionBatches;
 import io.epochlog.storage.TransactionRange;
 import io.epochlog.storage.log.LogState;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class AbortSearch {
     private final LogState log;
     private final Consumer<@Nullable List<TransactionRange>> callback;
     private final Map<Long, Sighting> openByProducerId = new HashMap<>();
-    private final List<TransactionRange> aborts = new ArrayList<>();
+    private final Map<Long, TransactionRange> abortsByFirstOffset = new TreeMap<>();
     private int undecidedCount;
     private int readCount;
     private long startOffset;
@@ -60,7 +60,7 @@ final class AbortSearch {
     private void continueSearch(long offset) {
         boolean compacted = startOffset < log.getCompaction().point();
         if (undecidedCount == 0) {
-            callback.accept(aborts);
+            callback.accept(List.copyOf(abortsByFirstOffset.values()));
         } else if (openByProducerId.values().stream()
                 .anyMatch(
                         open -> open.range().firstOffset() < log.getCompaction().horizon())) {
@@ -74,12 +74,12 @@ final class AbortSearch {
                 applyEvent(event);
                 return undecidedCount > 0;
             });
-            callback.accept(undecidedCount == 0 ? aborts : null);
+            callback.accept(undecidedCount == 0 ? List.copyOf(abortsByFirstOffset.values()) : null);
         } else if (!compacted && offset >= log.getCachedBatches().getBaseOffset(0)) {
             Objects.requireNonNull(log.findTransactions())
                     .listAborts(offset, offset)
                     .forEach(this::applyOutcome);
-            callback.accept(aborts);
+            callback.accept(List.copyOf(abortsByFirstOffset.values()));
         } else {
             readCount++;
             index.readEvents(offset, readCount == 1 ? 2 : IndexedEvents.MAX_PAGE_COUNT, part -> {
@@ -116,7 +116,8 @@ final class AbortSearch {
         if (open.readCount() == 0) {
             undecidedCount--;
             if (ended.aborted()) {
-                aborts.add(ended);
+                abortsByFirstOffset.put(
+                        open.range().firstOffset(), open.range().withMarker(ended.markerOffset(), true));
             }
         }
     }

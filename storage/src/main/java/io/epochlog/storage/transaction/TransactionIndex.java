@@ -10,11 +10,16 @@ import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.log.StoreJournal;
 import io.epochlog.storage.segment.StoredLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LogTransactions} of one log: its {@link TransactionTable}, and the index reads that go beyond it. State thread only. */
@@ -69,9 +74,31 @@ public final class TransactionIndex implements LogTransactions {
             return List.of();
         }
         CachedBatches batches = log.getCachedBatches();
-        return table.listAborts(
-                offset,
-                batches.getBaseOffset(batches.findEndIndex(batches.findIndex(offset), Long.MAX_VALUE, sizeBytes)));
+        long endOffset =
+                batches.getBaseOffset(batches.findEndIndex(batches.findIndex(offset), Long.MAX_VALUE, sizeBytes));
+        List<TransactionRange> overlapping = table.listAborts(offset, endOffset);
+        return overlapping.isEmpty() ? overlapping : alignWithCachedBatches(overlapping, offset, endOffset);
+    }
+
+    /** Each producer's {@code ranges} are ascending. */
+    private List<TransactionRange> alignWithCachedBatches(
+            List<TransactionRange> ranges, long startOffset, long endOffset) {
+        Map<Long, Deque<TransactionRange>> remainingByProducerId = ranges.stream()
+                .collect(Collectors.groupingBy(TransactionRange::producerId, Collectors.toCollection(ArrayDeque::new)));
+        List<TransactionRange> aborts = new ArrayList<>();
+        visitCachedEvents(startOffset, event -> {
+            Deque<TransactionRange> remaining = remainingByProducerId.get(event.producerId());
+            if (remaining != null
+                    && !remaining.isEmpty()
+                    && remaining.getFirst().firstOffset() <= event.offset()) {
+                long markerOffset = remaining.removeFirst().markerOffset();
+                if (event.offset() < Math.min(markerOffset, endOffset)) {
+                    aborts.add(event.beginRange().withMarker(markerOffset, true));
+                }
+            }
+            return event.offset() < endOffset;
+        });
+        return aborts;
     }
 
     @Override
