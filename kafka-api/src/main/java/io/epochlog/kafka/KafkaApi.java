@@ -187,7 +187,8 @@ public final class KafkaApi {
     }
 
     private void registerTransactionApis(TransactionService transactions) {
-        TransactionHandler handler = new TransactionHandler(transactions, new InitProducerIdHandler(context));
+        TransactionHandler handler = new TransactionHandler(
+                transactions, new InitProducerIdHandler(context), new OffsetCommitStalls(context));
         apis.registerDecoder(ApiKeys.INIT_PRODUCER_ID, StartMode.PIPELINED, handler);
         TransactionService.API_KEYS.forEach(apiKey -> apis.registerDecoder(apiKey, StartMode.SERIAL, handler));
         OpenTransactionHandler openTransactions = new OpenTransactionHandler(context);

@@ -6,13 +6,15 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestContext;
 
 /** Decodes the transaction coordinator's APIs and InitProducerId, and delegates them. */
-record TransactionHandler(TransactionService transactions, InitProducerIdHandler producerIds)
+record TransactionHandler(TransactionService transactions, InitProducerIdHandler producerIds, OffsetCommitStalls stalls)
         implements RequestDecoder {
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
@@ -21,6 +23,11 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
             return producerIds::handleRequest;
         }
         return exchange -> {
+            if (!(request.body() instanceof DescribeTransactionsRequestData
+                    || request.body() instanceof ListTransactionsRequestData)) {
+                exchange.getSession().getMetadataRequestState().markTransactional();
+            }
+            stalls.recordRequest(exchange.getSession(), request.body());
             GroupHandler.clearDefaultEpochs(exchange.getSession(), request.body());
             transactions.handleRequest(
                     request.body(), new ExchangeClient(exchange, request.createContext(exchange), producerIds));

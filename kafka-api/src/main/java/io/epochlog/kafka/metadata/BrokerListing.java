@@ -35,12 +35,14 @@ final class BrokerListing {
      *
      * <p>librdkafka can deadlock if it forgets a broker while it validates a position there, so its consumers keep a failed
      * broker until their partitions have moved. Admin clients do not, because they wait for every listed broker.
-     * Only a Fetch on the connection tells the two apart.
+     * Only a Fetch on the connection tells the two apart. A transactional producer keeps it too: it fails a transaction
+     * if it forgets the group's coordinator during a TxnOffsetCommit.
      */
     List<BrokerState> listBrokers(MetadataImage image, Session session) {
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
         boolean keepsFailed = session.getLibrary().isLibrdkafkaClient()
-                && session.getConsumerState().getFetchState() != null;
+                && (session.getConsumerState().getFetchState() != null
+                        || session.getMetadataRequestState().isTransactional());
         List<BrokerState> brokers = image.getBrokers().stream()
                 .filter(broker -> broker.live() || noneLive || (keepsFailed && hasFailedRecently(broker)))
                 .toList();

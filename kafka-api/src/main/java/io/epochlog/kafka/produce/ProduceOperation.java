@@ -220,6 +220,7 @@ final class ProduceOperation implements ResponseFrame {
             leader = servingLeader;
             openPartCount++;
             if (transactionalId != null && TransactionBatches.isTransactional(batch, batch.position())) {
+                exchange.getSession().getMetadataRequestState().markTransactional();
                 context.participants()
                         .submitBatch(
                                 servingLeader,

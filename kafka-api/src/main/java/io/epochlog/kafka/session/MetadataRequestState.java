@@ -4,6 +4,16 @@ package io.epochlog.kafka.session;
 public final class MetadataRequestState {
 
     private int listedBrokerCount = Integer.MAX_VALUE;
+    private boolean transactional;
+
+    /** Returns whether a transactional producer has used the connection. */
+    public boolean isTransactional() {
+        return transactional;
+    }
+
+    public void markTransactional() {
+        transactional = true;
+    }
 
     /** Returns the number of brokers in the last response, or {@link Integer#MAX_VALUE} before the first. */
     public int getListedBrokerCount() {
