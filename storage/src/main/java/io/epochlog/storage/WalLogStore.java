@@ -76,7 +76,7 @@ public final class WalLogStore implements LogStore {
         verifier = new StartupVerifier(context, journal, verifiedTimes);
         directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
         state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
-        compactor = new Compactor(context, journal, this::getOrCreateLog);
+        compactor = new Compactor(context, journal, verifier, this::getOrCreateLog);
         journal.setCompactionObserver(compactor::reviewLog);
         state.getLogs().forEach(compactor::reviewLog);
     }

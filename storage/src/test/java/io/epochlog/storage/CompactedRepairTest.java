@@ -3,15 +3,19 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.storage.producer.DroppedTimestamps;
+import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** T22: repairs between replicas that have compacted the same log to different degrees. */
 final class CompactedRepairTest {
@@ -109,6 +113,60 @@ final class CompactedRepairTest {
         target.fixture().waitUntil(() -> target.getState().baseEpoch() == 5);
         assertThat(target.fixture().getCount("repaired_bytes"))
                 .isEqualTo(source.getLog().getSizeBytes());
+    }
+
+    @Test
+    void pendingPrefixCopyDoesNotDelayFetch() {
+        replicas.unreachableIndexes.add(1);
+        target.getLog().getCompaction().copyPrefix(5, 16);
+        AtomicBoolean verified = new AtomicBoolean();
+        target.fixture().store.awaitVerifiedLog(StoreFixture.PARTITION, true, 1, () -> false, () -> verified.set(true));
+        target.fixture().simulation.runForMs(10_000);
+        assertThat(verified).isTrue();
+    }
+
+    /** A pass would delete the files that the check of the restored directory is reading. */
+    @Test
+    void restoredCopyIsVerifiedBeforeItsPassResumes() {
+        StoreFixture fixture = target.fixture();
+        target.commitRecords(Collections.nCopies(1_000, PADDING).toArray(String[]::new));
+        fixture.forceCheckpoint();
+        int segmentCount = fixture.listFiles(".segment").size();
+        target.raisePoint(16);
+        fixture.awaitDurable();
+        fixture.waitUntil(() -> fixture.listFiles(".segment").size() > segmentCount);
+        SimulatedDisk.Snapshot snapshot = fixture.disk.captureSnapshot();
+        fixture.node.losePower();
+        fixture.disk.restoreSnapshot(snapshot);
+        fixture.openStore();
+        long passCount = fixture.<Long>awaitResult(callback -> fixture.store.awaitVerifiedLog(
+                StoreFixture.PARTITION,
+                true,
+                1,
+                () -> false,
+                () -> callback.accept(fixture.getCount("compaction_passes"))));
+        assertThat(passCount).as("passCount at the end of the verification").isZero();
+        assertThat(target.awaitRecords()).hasSize(1_003).startsWith("1:kept=1", "14:deleted", "15:p=last");
+        assertThat(fixture.getCount("damage_detections")).isZero();
+    }
+
+    /** The extents hold batches as they were appended, and no {@code RepairAdmission} covers a search in them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void searchesExtentsOnlyFromTheCompactionPoint(boolean belowPoint) throws IOException {
+        ReplicatedStores adopting = new ReplicatedStores(1, 3, DamagedFileTest.ADOPTING_SETTINGS);
+        for (int epoch = 1; epoch <= 20; epoch++) {
+            adopting.commitEpoch(epoch, 3L * epoch, 200);
+        }
+        adopting.evictCaches();
+        for (StoreFixture fixture : adopting.stores) {
+            DamagedFileTest.eraseFirstReferences(fixture);
+            new KeyedLog(fixture).raisePoint(belowPoint ? 60 : 0);
+        }
+        StoreFixture fixture = adopting.getStore(0);
+        assertThat(fixture.readLog(fixture.getLog())).isEmpty();
+        fixture.simulation.runForMs(20_000);
+        assertThat(fixture.readLog(fixture.getLog())).isEqualTo(belowPoint ? List.of() : adopting.batches);
     }
 
     @Test

@@ -118,6 +118,29 @@ final class CompactedRetryTest {
         assertMatch(createBatch(1, 0, "a"), CONFLICT);
     }
 
+    /** A follower caches the compacted batches that it copies, and its index of them outlives their deletion. */
+    @Test
+    void cachedCopyHasOriginalTimestampBound() {
+        log.commitBatch(createBatch(0, 0, "a"));
+        log.commitRecords("a=2");
+        log.compactLog();
+        KeyedLog copy = copyLog();
+        assertThat(copy.fixture()
+                        .<TimestampLookup>awaitResult(callback -> copy.getLog()
+                                .findOffsetByTimestamp(TimestampLookup.MAX_TIMESTAMP, Long.MAX_VALUE, callback)))
+                .isEqualTo(new TimestampLookup.Found(1, 1, 1));
+        assertThat(copy.fixture()
+                        .<TimestampLookup>awaitResult(
+                                callback -> copy.getLog().findOffsetByTimestamp(0, Long.MAX_VALUE, callback)))
+                .isEqualTo(new TimestampLookup.Found(1, 1, 1));
+        copy.getLog().advanceLogStart(2);
+        LogSnapshot snapshot = copy.fixture()
+                .<SnapshotCopy>awaitResult(callback ->
+                        copy.fixture().store.getRepairSource().readSnapshot(StoreFixture.PARTITION, 2, callback))
+                .snapshot();
+        assertThat(snapshot.droppedTimestamps().maxMs()).isEqualTo(5_000);
+    }
+
     /** Each batch has its sequence as its key, and is followed by a record that supersedes it. */
     private void commitSupersededBatches(int firstSequence, int endSequence) {
         for (int sequence = firstSequence; sequence < endSequence; sequence++) {
@@ -133,8 +156,7 @@ final class CompactedRetryTest {
                 .count();
     }
 
-    private void assertMatch(ByteBuffer batch, BatchMatch expected) {
-        assertThat(matchBatch(log, batch)).as("match of the compacted log").isEqualTo(expected);
+    private KeyedLog copyLog() {
         KeyedLog copy = new KeyedLog(StoreFixture.startStore(2));
         copy.getLog().getCompaction().setState(log.getState());
         for (ByteBuffer stored : fixture.readLog(log.getLog())) {
@@ -144,6 +166,12 @@ final class CompactedRetryTest {
             }
             copy.commitBatch(stored);
         }
+        return copy;
+    }
+
+    private void assertMatch(ByteBuffer batch, BatchMatch expected) {
+        assertThat(matchBatch(log, batch)).as("match of the compacted log").isEqualTo(expected);
+        KeyedLog copy = copyLog();
         assertThat(matchBatch(copy, batch)).as("match of a cached copy").isEqualTo(expected);
         copy.fixture().forceCheckpoint();
         copy.fixture().restartAfterPowerLoss();

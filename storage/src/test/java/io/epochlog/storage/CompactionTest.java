@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,6 +195,39 @@ final class CompactionTest {
                 .sum();
         assertThat(log.getLog().getSizeBytes()).isEqualTo(sizeBytes).isLessThan(keyCount * 80L);
         assertThat(fixture.listFiles(".segment")).hasSizeLessThan(4);
+    }
+
+    @Test
+    void passLeavesTheDiskReserveFree() {
+        for (int key = 0; key < 40; key++) {
+            log.commitRecords(key + "=" + "v".repeat(900), "a=1");
+        }
+        fixture.forceCheckpoint();
+        long reserveBytes = limitFreeSpace(4_096);
+        log.raisePoint(80);
+        long endMs = fixture.simulation.getNowMs() + 5_000;
+        fixture.waitUntil(() -> fixture.disk.getUsableBytes() < reserveBytes || fixture.simulation.getNowMs() >= endMs);
+        assertThat(fixture.disk.getUsableBytes()).isGreaterThanOrEqualTo(reserveBytes);
+        assertThat(log.readRecords()).hasSize(80);
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        log.awaitPasses();
+        assertThat(log.readRecords()).hasSize(41);
+    }
+
+    @Test
+    void passNeedsSpaceOnlyForWhatItKeeps() {
+        log.commitRecords(Collections.nCopies(200, "a=" + "v".repeat(900)).toArray(String[]::new));
+        fixture.forceCheckpoint();
+        limitFreeSpace(16_000);
+        log.compactLog();
+        assertThat(log.readRecords()).hasSize(1);
+    }
+
+    /** Leaves {@code excessBytes} free above the reserve, and returns the reserve. */
+    private long limitFreeSpace(long excessBytes) {
+        long reserveBytes = fixture.settings.diskReserveBytes();
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + reserveBytes + excessBytes);
+        return reserveBytes;
     }
 
     @Test

@@ -23,7 +23,7 @@ import org.opentest4j.AssertionFailedError;
 
 /** Damage in extents and their references, and files that cannot be written or opened. */
 final class DamagedFileTest {
-    private static final StorageSettings ADOPTING_SETTINGS = StorageSettings.TINY.withAdoption(AdoptionSettings.TINY);
+    static final StorageSettings ADOPTING_SETTINGS = StorageSettings.TINY.withAdoption(AdoptionSettings.TINY);
 
     @Test
     void largestTimestampIsNotTakenFromTheBatchesBeforeADamagedOne() throws IOException {
@@ -55,11 +55,7 @@ final class DamagedFileTest {
         }
         replicas.evictCaches();
         for (StoreFixture fixture : replicas.stores) {
-            String path = fixture.listFiles(".segment").getFirst();
-            assertThat(SegmentChunks.hasReferences(fixture.disk.readFile(path))).isTrue();
-            try (DiskFile file = fixture.disk.open(path)) {
-                file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), 0);
-            }
+            eraseFirstReferences(fixture);
             if (deletesIndex) {
                 fixture.listFiles(".index").forEach(fixture.disk::deleteTree);
             }
@@ -234,5 +230,13 @@ final class DamagedFileTest {
     private static TimestampLookup findLargestTimestamp(StoreFixture fixture) {
         return fixture.awaitResult(callback ->
                 fixture.getLog().findOffsetByTimestamp(TimestampLookup.MAX_TIMESTAMP, Long.MAX_VALUE, callback));
+    }
+
+    static void eraseFirstReferences(StoreFixture fixture) throws IOException {
+        String path = fixture.listFiles(".segment").getFirst();
+        assertThat(SegmentChunks.hasReferences(fixture.disk.readFile(path))).isTrue();
+        try (DiskFile file = fixture.disk.open(path)) {
+            file.write(ByteBuffer.allocate(Disk.BLOCK_SIZE), 0);
+        }
     }
 }

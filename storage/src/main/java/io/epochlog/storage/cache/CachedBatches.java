@@ -85,6 +85,7 @@ public final class CachedBatches {
         return getField(index, PRODUCER_ID);
     }
 
+    /** Includes the records that compaction has removed from the batch. */
     public long getMaxTimestampMs(int index) {
         return getField(index, MAX_TIMESTAMP);
     }
@@ -164,7 +165,7 @@ public final class CachedBatches {
         fields[base + PRODUCER_SEQUENCE] = ProducerEntry.packState(
                 BatchHeader.getProducerEpoch(source, position), BatchHeader.getFirstSequence(source, position));
         fields[base + APPEND_TIME] = lastAppendTimeMs;
-        fields[base + MAX_TIMESTAMP] = BatchHeader.getMaxTimestampMs(source, position);
+        fields[base + MAX_TIMESTAMP] = BatchHeader.getOriginalMaxTimestampMs(source, position);
         endOffset += BatchHeader.getOffsetCount(source, position);
         endBytes += BatchHeader.getBatchSize(source, position);
     }

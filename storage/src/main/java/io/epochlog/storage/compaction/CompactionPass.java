@@ -194,7 +194,11 @@ final class CompactionPass {
             return;
         }
         if (outputs.isEmpty() || outputs.getLast().getEndOffset() != offset) {
-            outputs.add(new SegmentOutput(context, log.getPartitionId(), journal.getProducerFiles()::allocateFileId));
+            outputs.add(new SegmentOutput(
+                    context,
+                    log.getPartitionId(),
+                    journal.getProducerFiles()::allocateFileId,
+                    journal.getQuarantineSpace()));
         }
         SegmentOutput output = outputs.getLast();
         executor.processBatches(

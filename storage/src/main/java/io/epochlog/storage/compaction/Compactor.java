@@ -6,6 +6,7 @@ import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.recovery.StartupVerifier;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -20,6 +21,7 @@ public final class Compactor {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final StartupVerifier verifier;
     private final Function<PartitionId, PartitionLog> logLookup;
     private final SequencedSet<LogState> waitingLogs = new LinkedHashSet<>();
 
@@ -29,7 +31,12 @@ public final class Compactor {
     private boolean working;
     private @Nullable Timer timer;
 
-    public Compactor(StoreContext context, StoreJournal journal, Function<PartitionId, PartitionLog> logLookup) {
+    public Compactor(
+            StoreContext context,
+            StoreJournal journal,
+            StartupVerifier verifier,
+            Function<PartitionId, PartitionLog> logLookup) {
+        this.verifier = verifier;
         this.logLookup = logLookup;
         this.context = context;
         this.journal = journal;
@@ -69,6 +76,7 @@ public final class Compactor {
         PartitionLog partitionLog = logLookup.apply(log.getPartitionId());
         long point = log.getCompaction().point();
         if (journal.getDiskSpace().isDiskFull()
+                || !verifier.pollVerification(log)
                 || partitionLog.getStableOffset() < point
                 || journal.getRepairs().hasDamageBelow(log, point)) {
             return false;

@@ -2,6 +2,7 @@ package io.epochlog.storage.compaction;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.BatchCopy;
 import io.epochlog.storage.BatchHeader;
@@ -12,6 +13,7 @@ import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.file.FileIo;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.maintenance.LogReplacement;
+import io.epochlog.storage.recovery.QuarantineSpace;
 import io.epochlog.storage.segment.ChunkWriteBatch;
 import io.epochlog.storage.segment.FlushBuffers;
 import io.epochlog.storage.segment.IndexPage;
@@ -39,9 +41,13 @@ import org.slf4j.LoggerFactory;
 final class SegmentOutput {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentOutput.class);
 
+    /** The padding of the last chunk, and a block of the index. */
+    private static final long WRITE_OVERHEAD_BYTES = 2L * Disk.BLOCK_SIZE;
+
     private final StoreContext context;
     private final PartitionId partitionId;
     private final LongSupplier fileIds;
+    private final QuarantineSpace space;
     private final SegmentPolicy policy;
     private final List<Segment> segments = new ArrayList<>();
     private final List<AppendTime> bufferedTimes = new ArrayList<>();
@@ -49,9 +55,9 @@ final class SegmentOutput {
     private int lastPosition;
     private RetentionMark writtenEnd = new RetentionMark(0, 0, 0);
     private long sourceBytes;
-    private long maxTimestampMs = Long.MIN_VALUE;
 
-    SegmentOutput(StoreContext context, PartitionId partitionId, LongSupplier fileIds) {
+    SegmentOutput(StoreContext context, PartitionId partitionId, LongSupplier fileIds, QuarantineSpace space) {
+        this.space = space;
         this.context = context;
         this.partitionId = partitionId;
         this.fileIds = fileIds;
@@ -74,7 +80,6 @@ final class SegmentOutput {
             writtenEnd = new RetentionMark(source.getBaseOffset(), 0, 0);
         }
         sourceBytes += source.bytes().limit();
-        maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getOriginalMaxTimestampMs(source.bytes(), 0));
         if (extendLastFiller(batch)) {
             bufferedTimes.removeLast();
         } else {
@@ -101,13 +106,8 @@ final class SegmentOutput {
             segment.listPaths(partitionId).forEach(context.activeFiles()::closeFile);
         }
         FileIo.syncDirectory(context.disk(), DataDirectory.getPartitionDirectory(partitionId));
-        // P4: once retention has deleted a segment, its bound stands for the timestamps of removed records too.
         return new LogReplacement.Rewrite(
-                segments.stream()
-                        .map(segment -> segment.sealWithTimestampBound(maxTimestampMs))
-                        .toList(),
-                sourceBytes,
-                computeMaxEndBytes(reader, log));
+                segments.stream().map(Segment::sealFile).toList(), sourceBytes, computeMaxEndBytes(reader, log));
     }
 
     /** Counts only the whole chunks after the end. Overstating them would let {@code retention.bytes} delete too early. */
@@ -146,6 +146,7 @@ final class SegmentOutput {
     }
 
     private void writeBufferedBatches() throws IOException {
+        space.requireUnreservedBytes(buffered.position() + WRITE_OVERHEAD_BYTES);
         SegmentAppender.Source source = SegmentAppender.Source.createFrom(
                 writtenEnd, buffered.buffer().duplicate().flip(), bufferedTimes);
         CachedBatches batches = source.batches();

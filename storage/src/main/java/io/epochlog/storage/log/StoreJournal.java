@@ -105,7 +105,7 @@ public final class StoreJournal {
         return diskSpace;
     }
 
-    QuarantineSpace getQuarantineSpace() {
+    public QuarantineSpace getQuarantineSpace() {
         return quarantineSpace;
     }
 

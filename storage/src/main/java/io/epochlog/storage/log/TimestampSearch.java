@@ -37,6 +37,7 @@ final class TimestampSearch {
     private final StoredLog storedLog;
     private final long startOffset;
     private final long endOffset;
+    private final long compactionPoint;
     private final long timestampMs;
     private final long maxValidTimestampMs;
     private final List<ByteBuffer> cachedCandidates = new ArrayList<>();
@@ -53,6 +54,7 @@ final class TimestampSearch {
         storedLog = log.getStoredLog();
         startOffset = log.getLogStartOffset();
         endOffset = log.getHighWatermark();
+        compactionPoint = log.getCompaction().point();
         CachedBatches batches = log.getCachedBatches();
         int endIndex = batches.findIndex(endOffset);
         int index = batches.findIndex(Math.max(startOffset, storedLog.getEndOffset()));
@@ -62,7 +64,9 @@ final class TimestampSearch {
         if (timestampMs == TimestampLookup.MAX_TIMESTAMP) {
             IntStream.range(index, endIndex)
                     .reduce((best, next) ->
-                            batches.getMaxTimestampMs(next) > batches.getMaxTimestampMs(best) ? next : best)
+                            readMaxTimestampMs(batches, view, next) > readMaxTimestampMs(batches, view, best)
+                                    ? next
+                                    : best)
                     .ifPresent(best -> addCandidate(batches, view, best));
         } else {
             addFirstCandidates(batches, view, index, endIndex);
@@ -73,7 +77,7 @@ final class TimestampSearch {
     private void addFirstCandidates(CachedBatches batches, CacheView view, int firstIndex, int endIndex) {
         long copiedBytes = 0;
         for (int index = firstIndex; index < endIndex; index++) {
-            if (batches.getMaxTimestampMs(index) < timestampMs) {
+            if (readMaxTimestampMs(batches, view, index) < timestampMs) {
                 continue;
             }
             if (copiedBytes >= MAX_COPIED_BYTES) {
@@ -82,10 +86,17 @@ final class TimestampSearch {
             }
             addCandidate(batches, view, index);
             copiedBytes += batches.getSizeBytes(index);
-            if (batches.getMaxTimestampMs(index) <= maxValidTimestampMs) {
+            if (readMaxTimestampMs(batches, view, index) <= maxValidTimestampMs) {
                 return;
             }
         }
+    }
+
+    /** Excludes the records that compaction has removed, unlike {@link CachedBatches#getMaxTimestampMs}. */
+    private long readMaxTimestampMs(CachedBatches batches, CacheView view, int index) {
+        return batches.getBaseOffset(index) < compactionPoint
+                ? BatchHeader.getMaxTimestampMs(view.copyBytes(batches.getAddress(index), BatchHeader.SIZE_BYTES), 0)
+                : batches.getMaxTimestampMs(index);
     }
 
     private void addCandidate(CachedBatches batches, CacheView view, int index) {

@@ -54,7 +54,12 @@ final class LogDamage {
     record RepairWaiter(int sourceId, Runnable callback) {}
 
     boolean isEmpty() {
-        return ranges.getRangeCount() == 0 && !prefixDamaged && copy == null;
+        return isLogIntact() && copy == null;
+    }
+
+    /** A pending {@link PrefixCopy} is no damage: the log stays readable. */
+    boolean isLogIntact() {
+        return ranges.getRangeCount() == 0 && !prefixDamaged;
     }
 
     /** Returns whether the last repair left damage behind and changed nothing. */

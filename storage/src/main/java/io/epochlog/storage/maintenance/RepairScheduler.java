@@ -75,7 +75,7 @@ public final class RepairScheduler {
      */
     public void awaitRepair(LogState log, int sourceId, Runnable callback) {
         LogDamage damage = damageByLog.get(log);
-        if (damage == null || damage.isEmpty()) {
+        if (damage == null || damage.isLogIntact()) {
             callback.run();
             return;
         }
@@ -323,7 +323,7 @@ public final class RepairScheduler {
             discard.applyTo(journal, log, () -> endRepair(log, damage, true));
             return;
         }
-        if (damage.isEmpty()) {
+        if (damage.isLogIntact()) {
             releaseWaiter(damage);
         }
         damage.scheduleRepair(store.loop().getMonotonicMs(), progress);

@@ -252,12 +252,6 @@ public final class ProducerBatchSearch {
     /** Returns an upper bound of the timestamps of {@code stored} that takes no read. */
     private long findKnownTimestampBound(ProducerBatch stored) {
         CachedBatches batches = log.getCachedBatches();
-        if (stored.baseOffset() >= batches.getBaseOffset(0)
-                && stored.baseOffset() < log.getCompaction().point()) {
-            // Unlike the segment indexes, the cache's index has the timestamps of only the records that compaction
-            // kept.
-            return Long.MAX_VALUE;
-        }
         return stored.baseOffset() >= batches.getBaseOffset(0)
                 ? batches.getMaxTimestampMs(batches.findIndex(stored.baseOffset()))
                 : findMaxTimestampMsBelow(log.getStoredLog(), stored.getEndOffset());

@@ -135,7 +135,7 @@ public record StoredProducers(
             for (int position = batches.position();
                     position < batches.limit();
                     position += BatchHeader.getBatchSize(batches, position)) {
-                maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getMaxTimestampMs(batches, position));
+                maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getOriginalMaxTimestampMs(batches, position));
             }
             offset = BatchHeader.findEndOffset(batches);
         }

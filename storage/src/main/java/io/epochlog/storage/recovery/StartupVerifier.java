@@ -135,6 +135,16 @@ public final class StartupVerifier {
         }
     }
 
+    /** Returns whether no check of the log is pending, and otherwise starts the due ones. */
+    public boolean pollVerification(LogState log) {
+        Progress progress = progressByPartition.get(log.getPartitionId());
+        if (progress == null || progress.pendingCheckCount == 0) {
+            return true;
+        }
+        startDueChecks();
+        return false;
+    }
+
     /**
      * Runs {@code callback}, possibly inside the call, once no check of the log is pending. A later call replaces it.
      *

@@ -150,15 +150,15 @@ public record Segment(
         return copyWith(baseOffset, truncated, newMarks);
     }
 
-    /** Returns the segment with a bound of at least {@code timestampMs}. Nothing is appended to it, since its index has lower bounds. */
-    public Segment sealWithTimestampBound(long timestampMs) {
+    /** Returns the segment in a state in which no checkpoint appends to it. */
+    public Segment sealFile() {
         return new Segment(
                 fileId,
                 baseOffset,
                 endOffset,
                 sizeBytes,
                 indexEnd,
-                Math.max(maxTimestampMs, timestampMs),
+                maxTimestampMs,
                 true,
                 marks,
                 referencedBytes,
