@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Keeps a delayed DeleteGroups or OffsetDelete from removing commits that followed {@code confirmationNanos}. */
@@ -65,6 +66,14 @@ record DeletionOrder(long confirmationNanos) {
         }
         if (!removals.isEmpty()) {
             checkCommitTime(shard, lastCommitNanos);
+        }
+    }
+
+    /** Like {@link #checkRemoval}, for those offsets of the group's open transactions that are in {@code topicNames}. */
+    void checkPendingRemoval(Shard shard, String groupId, Predicate<String> topicNames) {
+        if (shard.getTables().pendingOffsets().getValues().stream()
+                .anyMatch(pending -> pending.groupId().equals(groupId) && topicNames.test(pending.topicName()))) {
+            checkCommitTime(shard, shard.getTransactions().getLastPendingCommitNanos());
         }
     }
 

@@ -178,6 +178,7 @@ final class GroupAdminApi {
             Group group = machine.findGroup();
             if (group != null && group.isEmpty()) {
                 shard.getOffsets().listTopics(groupId).forEach(topic -> order.checkRemoval(shard, topic));
+                order.checkPendingRemoval(shard, groupId, _ -> true);
             }
             return machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
                     .iterator()

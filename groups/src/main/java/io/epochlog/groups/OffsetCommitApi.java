@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -225,6 +226,11 @@ final class OffsetCommitApi {
             }
         }
         order.checkPartitionRemovals(shard, removals);
+        order.checkPendingRemoval(
+                shard,
+                request.groupId(),
+                name -> Stream.concat(removals.stream(), pendingRemovals.stream())
+                        .anyMatch(removal -> removal.topicName().equals(name)));
         removals.forEach(shard::changeOffsets);
         pendingRemovals.forEach(shard.getTransactions().getPendingOffsets()::removeSuperseded);
         return response;

@@ -28,6 +28,7 @@ final class ShardTransactions implements TransactionHost {
     private final PendingOffsets pendingOffsets;
     private Set<PendingOffsets.Owner> reviewedOwners = Set.of();
     private @Nullable Timer reviewTimer;
+    private long lastPendingCommitNanos = Long.MIN_VALUE;
 
     /** Also read on the state thread. */
     private volatile boolean closed;
@@ -62,6 +63,16 @@ final class ShardTransactions implements TransactionHost {
 
     PendingOffsets getPendingOffsets() {
         return pendingOffsets;
+    }
+
+    void addPendingCommit(PendingOffsets.Owner owner, OffsetChange commit, long connectionOpenNanos) {
+        lastPendingCommitNanos = thread.getLoop().getMonotonicNanos();
+        pendingOffsets.addCommit(owner, commit, connectionOpenNanos);
+    }
+
+    /** Returns an upper bound of the arrival of every pending offset since the load. */
+    long getLastPendingCommitNanos() {
+        return lastPendingCommitNanos;
     }
 
     void endPendingOffsets(PendingOffsets.Owner owner, boolean committed) {

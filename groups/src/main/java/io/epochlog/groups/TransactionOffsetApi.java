@@ -162,8 +162,7 @@ final class TransactionOffsetApi {
                     .checkPendingOffsets(commits.stream()
                             .mapToLong(PendingOffsets::estimateHeapBytes)
                             .sum());
-            commits.forEach(
-                    commit -> shard.getTransactions().getPendingOffsets().addCommit(owner, commit, openNanos));
+            commits.forEach(commit -> shard.getTransactions().addPendingCommit(owner, commit, openNanos));
             response.merge(result.response());
         }
         return response.build().data();

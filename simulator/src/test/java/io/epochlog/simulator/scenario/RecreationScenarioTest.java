@@ -14,14 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
-import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -67,33 +62,12 @@ final class RecreationScenarioTest {
     @Test
     void transactionalCommitOfPositionInDeletedTopicStoresFirstOffset() {
         KafkaTestClient coordinator = connectToCoordinator();
-        var producer = (InitProducerIdResponseData) coordinator.callApi(
-                new InitProducerIdRequestData().setTransactionalId("billing").setTransactionTimeoutMs(60_000), 5);
+        OffsetTransaction transaction = new OffsetTransaction(coordinator);
         recreateTopic();
-        var position = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
-                .setCommittedOffset(40)
-                .setCommittedLeaderEpoch(0);
 
-        var commit = (TxnOffsetCommitResponseData) coordinator.callApi(
-                new TxnOffsetCommitRequestData()
-                        .setTransactionalId("billing")
-                        .setGroupId("billing")
-                        .setProducerId(producer.producerId())
-                        .setProducerEpoch(producer.producerEpoch())
-                        .setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
-                                .setName(TOPIC_NAME)
-                                .setPartitions(List.of(position)))),
-                5);
-        var end = (EndTxnResponseData) coordinator.callApi(
-                new EndTxnRequestData()
-                        .setTransactionalId("billing")
-                        .setProducerId(producer.producerId())
-                        .setProducerEpoch(producer.producerEpoch())
-                        .setCommitted(true),
-                5);
+        transaction.addOffset(40, 0);
+        transaction.commitTransaction();
 
-        assertThat(List.of(commit.topics().getFirst().partitions().getFirst().errorCode(), end.errorCode()))
-                .containsOnly(Errors.NONE.code());
         scenario.runForMs(1_000);
         assertThat(coordinator.fetchGroupOffset()).isEqualTo("offset=100");
     }
@@ -115,10 +89,35 @@ final class RecreationScenarioTest {
         assertThat(coordinator.commitGroupOffset(40)).isEqualTo("OFFSET_OUT_OF_RANGE");
     }
 
-    private void recreateTopic() {
+    @Test
+    void automaticCreationStartsAtFirstOffset() {
+        scenario.callController(
+                A,
+                new ControllerRequest.AlterClusterSettings(
+                        Map.of("auto.create.topics.enable", "true"), List.of(), false));
+        fillAndDeleteTopic();
+        scenario.runForMs(2_000);
+
+        scenario.connectClient(A)
+                .callApi(
+                        new MetadataRequestData()
+                                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(TOPIC_NAME))),
+                        12);
+
+        scenario.waitUntil(() -> scenario.getImage().findTopic(TOPIC_NAME) != null);
+        assertThat(scenario.getImage().findTopic(TOPIC_NAME).partitions())
+                .extracting(state -> state.getGaps().getFirstOffset())
+                .containsOnly(100L);
+    }
+
+    private void fillAndDeleteTopic() {
         scenario.commitRecords(A, 100);
         assertThat(scenario.callController(A, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID)))
                 .isInstanceOf(ControllerReply.Success.class);
+    }
+
+    private void recreateTopic() {
+        fillAndDeleteTopic();
         scenario.callController(
                 A,
                 new ControllerRequest.CreateTopic(
