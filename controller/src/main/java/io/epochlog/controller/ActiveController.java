@@ -150,6 +150,7 @@ final class ActiveController {
                 ChangeOrder.recordUnreplicatedChanges(batch);
             }
             recordActivation(batch);
+            SecurityOperations.createDecoySecretIfAbsent(batch, runtime.random());
             batch.addRecord(
                     new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
             if (allControllersRestarted) {
@@ -352,6 +353,7 @@ final class ActiveController {
         int previousVersion = batch.getImage().getFeatureVersion();
         upgrade.finalizeUpgrade(batch);
         recordActivation(batch);
+        SecurityOperations.createDecoySecretIfAbsent(batch, runtime.random());
         batch.addBarrier();
         if (previousVersion < FeatureVersion.V4) {
             FirstOffsets.retireUnrecordedNames(batch);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The feature version of new, upgraded and partly upgraded clusters. */
@@ -78,6 +79,32 @@ class FeatureUpgradeTest {
                 .extracting(broker -> broker.client.getImage().getFeatureVersion())
                 .containsOnly(FeatureVersion.LATEST);
         assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void createsOneDecoySecretAtFinalization() {
+        assertThat(cluster.getImage().getSecurity().findDecoySecret()).isNull();
+        assertThat(cluster.getError(FINALIZE)).isEqualTo(ControllerError.NONE);
+        UUID secret = cluster.getImage().getSecurity().findDecoySecret();
+
+        cluster.failOverController();
+        cluster.startBrokers(4);
+
+        assertThat(secret).isNotNull().isNotEqualTo(cluster.getImage().getClusterId());
+        assertThat(cluster.brokers.values())
+                .extracting(broker -> broker.client.getImage().getSecurity().findDecoySecret())
+                .containsOnly(secret);
+    }
+
+    @Test
+    void createsDecoySecretOfNewCluster() {
+        assertThat(new TestCluster(3)
+                        .getBroker(1)
+                        .client
+                        .getImage()
+                        .getSecurity()
+                        .findDecoySecret())
+                .isNotNull();
     }
 
     @Test
