@@ -54,7 +54,8 @@ public final class BrokerNode {
     public static BrokerNode start(NodeRuntime runtime, BrokerSettings settings) throws IOException {
         WalLogStore store = WalLogStore.open(runtime, settings.storage());
         BrokerNode node = new BrokerNode(runtime, settings, store);
-        RepairPeers peers = new AssignedRepairPeers(runtime, node.controller, node.replicas, store.getRepairSource());
+        RepairPeers peers =
+                new AssignedRepairPeers(runtime, node.controller, node.replicas, store, store.getRepairSource());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
         EventLoop diskLoop = runtime.threads().startLoop("lineages");
         ClockJumpFile clockJumpFile = new ClockJumpFile(runtime, diskLoop);

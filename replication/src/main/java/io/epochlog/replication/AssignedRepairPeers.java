@@ -9,6 +9,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.LogStore;
 import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.RepairSource;
 import java.util.Comparator;
@@ -24,16 +25,22 @@ public final class AssignedRepairPeers implements RepairPeers {
     private final NodeRuntime runtime;
     private final ControllerChannel controller;
     private final LocalReplicas replicas;
+    private final LogStore store;
 
     /** Also starts to answer the other brokers' requests from {@code localSource}. */
     public AssignedRepairPeers(
-            NodeRuntime runtime, ControllerChannel controller, LocalReplicas replicas, RepairSource localSource) {
+            NodeRuntime runtime,
+            ControllerChannel controller,
+            LocalReplicas replicas,
+            LogStore store,
+            RepairSource localSource) {
+        this.store = store;
         this.runtime = runtime;
         this.controller = controller;
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
             RepairResponder responder = new RepairResponder(
-                    connection, localSource, runtime.loop(), new LogCompleteness(controller, replicas));
+                    connection, localSource, store, runtime.loop(), new LogCompleteness(controller, replicas));
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });
@@ -63,7 +70,8 @@ public final class AssignedRepairPeers implements RepairPeers {
         BrokerState broker = controller.getImage().findBroker(brokerId);
         return broker == null
                 ? null
-                : new RemoteRepairSource(runtime, brokerId, broker.profile().peerEndpoint());
+                : new RemoteRepairSource(
+                        runtime, store, brokerId, broker.profile().peerEndpoint());
     }
 
     /**

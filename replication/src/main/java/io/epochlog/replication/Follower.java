@@ -439,7 +439,10 @@ final class Follower extends PrefetchBatch.Target implements Role {
 
     private RemoteRepairSource connectToLeader(BrokerState leader) {
         return new RemoteRepairSource(
-                context.runtime(), session.getLeaderId(), leader.profile().peerEndpoint());
+                context.runtime(),
+                context.store(),
+                session.getLeaderId(),
+                leader.profile().peerEndpoint());
     }
 
     private boolean isRequiredForWrites() {

@@ -10,6 +10,7 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.storage.LogStore;
 import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RangeCopy;
 import io.epochlog.storage.RangeRequest;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Another broker as a {@link RepairSource}. Repairs are rare and large, so each request has a connection of its own, and
  * never delays replication. Confined to the state thread.
  */
-record RemoteRepairSource(NodeRuntime runtime, int brokerId, Endpoint endpoint) implements RepairSource {
+record RemoteRepairSource(NodeRuntime runtime, LogStore store, int brokerId, Endpoint endpoint)
+        implements RepairSource {
     /** The longest wait for the next part of a response. */
     private static final long TIMEOUT_MS = 5_000;
 
@@ -64,6 +66,7 @@ record RemoteRepairSource(NodeRuntime runtime, int brokerId, Endpoint endpoint) 
         @Override
         public void handleMessage(ByteBuffer bytes) {
             RepairResponse.Part part = connection.decodeMessage(RepairResponse.Part.CODEC, bytes);
+            PeerStoreVersion.adoptVersion(store, part.featureVersion());
             byte[] partBytes = new byte[part.bytes().remaining()];
             part.bytes().get(partBytes);
             responseBytes.writeBytes(partBytes);

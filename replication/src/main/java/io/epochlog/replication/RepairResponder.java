@@ -8,6 +8,7 @@ import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.storage.LogStore;
 import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.RangeCopy;
 import io.epochlog.storage.RangeRequest;
@@ -23,11 +24,18 @@ final class RepairResponder implements PeerListener {
     private final PeerConnection connection;
     private final RepairSource source;
     private final EventLoop loop;
+    private final LogStore store;
     private final LogCompleteness completeness;
     private boolean requested;
     private boolean completed;
 
-    RepairResponder(PeerConnection connection, RepairSource source, EventLoop loop, LogCompleteness completeness) {
+    RepairResponder(
+            PeerConnection connection,
+            RepairSource source,
+            LogStore store,
+            EventLoop loop,
+            LogCompleteness completeness) {
+        this.store = store;
         this.completeness = completeness;
         this.loop = loop;
         this.connection = connection;
@@ -97,7 +105,8 @@ final class RepairResponder implements PeerListener {
         loop.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> {
             if (!completed) {
                 connection.sendMessage(
-                        RepairResponse.Part.CODEC, new RepairResponse.Part(ByteBuffer.allocate(0), false));
+                        RepairResponse.Part.CODEC,
+                        new RepairResponse.Part(ByteBuffer.allocate(0), false, store.getFeatureVersion()));
                 scheduleHeartbeat();
             }
         });
@@ -110,7 +119,10 @@ final class RepairResponder implements PeerListener {
             int length = Math.min(PART_BYTES, bytes.limit() - position);
             connection.sendMessage(
                     RepairResponse.Part.CODEC,
-                    new RepairResponse.Part(bytes.slice(position, length), position + length == bytes.limit()));
+                    new RepairResponse.Part(
+                            bytes.slice(position, length),
+                            position + length == bytes.limit(),
+                            store.getFeatureVersion()));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.replication.protocol;
 
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.storage.RangeCopy;
 import io.epochlog.storage.SnapshotCopy;
 import java.nio.ByteBuffer;
@@ -14,8 +15,10 @@ public record RepairResponse(
     public static final Codec<RepairResponse> CODEC = Codec.deriveFrom(RepairResponse.class);
     public static final RepairResponse EMPTY = new RepairResponse(null, null, null);
 
-    /** A response is sent in parts, because it can exceed the size limit of a message. An empty part is a heartbeat. */
-    public record Part(ByteBuffer bytes, boolean last) {
+    /** A response is sent in parts, because it can exceed the size limit of a message. An empty part is a heartbeat.
+     * {@code featureVersion} is that of the responder's store. */
+    public record Part(
+            ByteBuffer bytes, boolean last, @Since(4) int featureVersion) {
         public static final Codec<Part> CODEC = Codec.deriveFrom(Part.class);
     }
 }
