@@ -5,7 +5,6 @@ import io.epochlog.runtime.FeatureVersion;
 /**
  * Intervals and sizes of a {@link ControllerNode}.
  *
- * @param recoveryWaitMs how long a recovery election waits for the other replicas after the second credible report (R8)
  * @param peerLimit how many other brokers each broker shares partitions with, where racks and hosts allow it
  * @param batchRecordLimit the number of records after which a log entry takes no further operation
  * @param initialFeatureVersion the feature version of a new cluster
@@ -14,7 +13,6 @@ public record ControllerSettings(
         FailureDetection failureDetection,
         LeaderBalance leaderBalance,
         Distribution distribution,
-        long recoveryWaitMs,
         long walPositionIntervalMs,
         int peerLimit,
         int batchRecordLimit,
@@ -24,7 +22,6 @@ public record ControllerSettings(
             new FailureDetection(50, 1_000, 1_500, 1_500, 200),
             new LeaderBalance(250, 5_000, 160, 0, 100_000),
             new Distribution(4_096, 8 << 20, 32),
-            2_000,
             1_000,
             16,
             5_000,
@@ -42,7 +39,6 @@ public record ControllerSettings(
                 failureDetection,
                 value,
                 distribution,
-                recoveryWaitMs,
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,
@@ -55,7 +51,6 @@ public record ControllerSettings(
                 failureDetection,
                 leaderBalance,
                 distribution,
-                recoveryWaitMs,
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,
@@ -68,7 +63,6 @@ public record ControllerSettings(
                 failureDetection,
                 leaderBalance,
                 distribution,
-                recoveryWaitMs,
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,
@@ -81,7 +75,6 @@ public record ControllerSettings(
                 failureDetection,
                 leaderBalance,
                 value,
-                recoveryWaitMs,
                 walPositionIntervalMs,
                 peerLimit,
                 batchRecordLimit,

@@ -2,7 +2,6 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
@@ -11,8 +10,6 @@ import io.epochlog.testkit.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class FiveVotersTest {
     private static final Endpoint ENDPOINT = new Endpoint("unused", 9093);
@@ -40,13 +37,6 @@ class FiveVotersTest {
     @Test
     void losesEntryBeyondFaultLimitOfOneOldDisk() {
         assertThatThrownBy(restartWithTwoOldDisks()::awaitConvergence).hasMessageContaining("caught up at index");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void keepsEntriesOnTwoOldDisksWhileAThirdVoterIsDown() {
-        assertThat(catchThrowable(restartWithTwoOldDisks()::awaitConvergence) == null)
-                .isTrue();
     }
 
     private static TestQuorum restartWithTwoOldDisks() {

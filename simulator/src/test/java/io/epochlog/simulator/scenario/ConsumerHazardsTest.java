@@ -189,7 +189,6 @@ final class ConsumerHazardsTest {
                 new ControllerSettings.FailureDetection(50, 300, 1_500, 1_500, 200),
                 defaults.leaderBalance(),
                 defaults.distribution(),
-                defaults.recoveryWaitMs(),
                 defaults.walPositionIntervalMs(),
                 defaults.peerLimit(),
                 defaults.batchRecordLimit(),

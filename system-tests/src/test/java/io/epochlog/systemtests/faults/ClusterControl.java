@@ -7,9 +7,14 @@ import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.StockClients;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -117,5 +122,16 @@ public final class ClusterControl {
 
     private static int getLeaderId(TopicPartitionInfo partition) {
         return partition.leader() == null ? -1 : partition.leader().id();
+    }
+
+    /** Has the effect of a reboot of a stopped broker's host. */
+    public void deleteProofFile(int brokerId) throws IOException {
+        Path dataDirectory = fixture.getCluster().getDirectory().getDataDirectory(brokerId);
+        UUID pathHash =
+                UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8));
+        Files.delete(Path.of(
+                System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"),
+                "epochlog-" + Files.getAttribute(dataDirectory, "unix:uid"),
+                brokerId + "-" + pathHash + ".wal"));
     }
 }

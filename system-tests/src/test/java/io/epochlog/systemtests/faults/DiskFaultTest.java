@@ -7,13 +7,11 @@ import io.epochlog.launcher.LocalCluster;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -94,7 +92,7 @@ class DiskFaultTest {
                 control.killTogether(BROKER_IDS);
                 cluster.wipeDisk(0);
                 cluster.wipeDisk(2);
-                deleteProofFiles(1);
+                control.deleteProofFile(1);
                 control.startBroker(0);
                 control.startBroker(1);
                 assertOffline(load);
@@ -145,18 +143,6 @@ class DiskFaultTest {
     private void assertOffline(VerifiedLoad load) throws InterruptedException {
         load.assertWritesRefused(OFFLINE_DURATION);
         assertThat(control.fetchLeaderIds(load.getTopic())).containsOnly(-1);
-    }
-
-    /** Has the effect of a reboot of the broker's host. */
-    private void deleteProofFiles(int brokerId) throws IOException {
-        Path dataDirectory = fixture.getCluster().getDirectory().getDataDirectory(brokerId);
-        String pathHash = UUID.nameUUIDFromBytes(
-                        dataDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8))
-                .toString();
-        Files.delete(Path.of(
-                System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"),
-                "epochlog-" + Files.getAttribute(dataDirectory, "unix:uid"),
-                brokerId + "-" + pathHash + ".wal"));
     }
 
     /** Flips one bit in the first batch of every segment. */

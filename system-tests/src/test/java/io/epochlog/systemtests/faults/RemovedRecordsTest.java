@@ -77,6 +77,8 @@ class RemovedRecordsTest {
         }
 
         forceElection(0, List.of(1));
+        // A proven ISR member would lead without a forced election.
+        control.deleteProofFile(2);
         forceElection(2, List.of(0));
         fixture.getCluster().startCluster();
 
