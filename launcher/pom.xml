@@ -9,6 +9,11 @@
   <artifactId>epochlog-launcher</artifactId>
   <dependencies>
     <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from dataclasses import dataclass, field
@@ -50,6 +51,11 @@ class Node:
         command = [HOME_DIRECTORY / "bench/fleet/start-node", self.role, str(self.node_id), f"{self.host}:{self.base_port}"]
         environment = os.environ | {"EPOCHLOG_JVM_OPTIONS": self.jvm_options}
         subprocess.run([*command, endpoints, self.directory, *self.settings], check=True, start_new_session=True, env=environment)
+
+    def initialize_cluster(self, home_directory=HOME_DIRECTORY):
+        """Blocks until the controllers run. A failure is only printed, because releases before 0.4.0 lack the command."""
+        subprocess.run([home_directory / "bin/epochlog", "cluster", "init", "--config", self.directory / "node.properties", "--timeout=120s"],
+                       stdout=sys.stderr)
 
     def read_pid(self):
         return int((self.directory / "node.pid").read_text())

@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
         description = "Start, stop, check and rebalance a cluster.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            ClusterInitCommand.class,
             ClusterStartCommand.class,
             ClusterCommand.StartNodeCommand.class,
             ClusterCommand.StopNodeCommand.class,

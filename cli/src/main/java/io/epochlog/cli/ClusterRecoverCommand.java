@@ -5,7 +5,7 @@ import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.server.RecoveryRunner;
+import io.epochlog.server.PeerCommands;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -93,7 +93,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
         }
         if (configFile != null && clusterDirectory == null) {
             printResult(
-                    RecoveryRunner.recoverMetadata(configFile, parseBrokers(), lostBrokerIds, timeout.toMillis()),
+                    PeerCommands.recoverMetadata(configFile, parseBrokers(), lostBrokerIds, timeout.toMillis()),
                     "Now start all controllers.");
         } else if (clusterDirectory != null && configFile == null && brokerList == null) {
             printResult(recoverLocalCluster(LocalCluster.open(clusterDirectory)), "The controllers are running.");
@@ -119,7 +119,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
                 cluster.getControllers().stream().map(NodeSpec::id).toList();
         controllerIds.forEach(cluster::stopNode);
         try {
-            return RecoveryRunner.recoverMetadata(
+            return PeerCommands.recoverMetadata(
                     cluster.getDirectory().getConfigFile(controllerIds.getFirst()),
                     brokers,
                     lostBrokerIds,

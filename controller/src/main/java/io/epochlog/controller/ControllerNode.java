@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.protocol.InitializationMessage;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
@@ -62,6 +63,7 @@ public final class ControllerNode {
         this.runtime = runtime;
 
         this.settings = settings;
+        nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
         exitMonitor = new ProcessExitMonitor(runtime);
@@ -91,6 +93,10 @@ public final class ControllerNode {
         runtime.network().listen(PeerService.CONTROL, node.controlService::acceptConnection);
         runtime.network().listen(PeerService.METADATA, node.metadataService::acceptConnection);
         runtime.network().listen(PeerService.RECOVERY, RunningControllerResponder::new);
+        runtime.network()
+                .listen(
+                        PeerService.INITIALIZATION,
+                        connection -> new InitializationResponder(connection, node::initializeCluster));
         runtime.loop().repeatEveryMs(settings.failureDetection().tickIntervalMs(), node::runTick);
         node.registerGauges(runtime.metrics());
         return node;
@@ -162,6 +168,9 @@ public final class ControllerNode {
         controlService.setControllerEndpoints(log.getControllerEndpoints());
         if (activeController == null) {
             controlService.setInactiveReason(log.findWaitReason());
+            if (getImage().getClusterId() == null && isCaughtUp()) {
+                warnOfInactivity(guard.findInactiveReason());
+            }
         }
         reviewActivation();
         restoredLeader.runTick(
@@ -200,21 +209,48 @@ public final class ControllerNode {
         }
         String reason = guard.findInactiveReason();
         controlService.setInactiveReason(reason);
-        long nowMs = runtime.loop().getMonotonicMs();
         if (reason == null) {
-            active = true;
-            // R16: a restart can commit the first entry, after which a recovered log no longer counts as just
-            // recovered.
-            log.clearRestore();
-            controller.writeFirstEntry(!guard.isConfirmed(), () -> announceActivation(controller));
+            activateController(controller);
         } else if (active) {
             active = false;
             controller.close();
             controlService.announceDeactivation();
-        } else if (nowMs >= nextWarningMs) {
+        } else {
+            warnOfInactivity(reason);
+        }
+    }
+
+    private void warnOfInactivity(@Nullable String reason) {
+        long nowMs = runtime.loop().getMonotonicMs();
+        if (nowMs >= nextWarningMs) {
             nextWarningMs = nowMs + WARNING_INTERVAL_MS;
             LOG.warn("Controller {} is not active: {}", runtime.nodeId(), reason);
         }
+    }
+
+    /** Only this creates a cluster ID: empty nodes cannot tell a new cluster from one whose intact brokers are down. */
+    private InitializationMessage initializeCluster() {
+        UUID clusterId = getImage().getClusterId();
+        if (clusterId != null) {
+            return new InitializationMessage.Initialized(clusterId);
+        }
+        if (activeController == null || active || !guard.hasAwaitedBrokers()) {
+            return new InitializationMessage.NotReady(log.findWaitReason());
+        }
+        String refusal = guard.findReasonNotToCreateCluster();
+        if (refusal != null) {
+            return new InitializationMessage.Refused(refusal);
+        }
+        controlService.setInactiveReason(null);
+        activateController(activeController);
+        return new InitializationMessage.Proposed();
+    }
+
+    private void activateController(ActiveController controller) {
+        active = true;
+        // R16: a restart can commit the first entry, after which a recovered log no longer counts as just recovered.
+        log.clearRestore();
+        controller.writeFirstEntry(!guard.isConfirmed(), () -> announceActivation(controller));
     }
 
     private void announceActivation(ActiveController controller) {
@@ -308,6 +344,9 @@ public final class ControllerNode {
                     new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exitMonitor);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
             reviewActivation();
+            if (getImage().getClusterId() == null) {
+                LOG.info("Controller {} is not active: {}", runtime.nodeId(), guard.findInactiveReason());
+            }
         }
 
         @Override

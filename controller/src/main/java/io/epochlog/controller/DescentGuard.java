@@ -5,10 +5,10 @@ import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
 final class DescentGuard {
     private static final Logger LOG = LoggerFactory.getLogger(DescentGuard.class);
     private static final String REMEDY = "stop all controllers and run 'epochlog cluster recover'";
+
+    private static final String UNINITIALIZED_REASON =
+            "the cluster is not initialized. If it is new, run 'epochlog cluster init'"
+                    + " once; if the controllers have lost their data, start the brokers, " + REMEDY;
 
     /** Running brokers connect several times within this time after a controller's start. */
     private static final long CLUSTER_CREATION_DELAY_MS = 500;
@@ -126,7 +130,7 @@ final class DescentGuard {
     private @Nullable String findReasonForAnyController() {
         MetadataImage image = committedState.get().getImage();
         if (image.getClusterId() == null) {
-            return findReasonNotToCreateCluster();
+            return Objects.requireNonNullElse(findReasonNotToCreateCluster(), UNINITIALIZED_REASON);
         }
         String reason = findHaltReason() != null ? findHaltReason() : findRefusal(image);
         if (reason != null || confirmed) {
@@ -193,7 +197,8 @@ final class DescentGuard {
     }
 
     /** A new cluster ID would make every broker of an existing cluster stop as foreign. */
-    private @Nullable String findReasonNotToCreateCluster() {
+    @Nullable
+    String findReasonNotToCreateCluster() {
         Map.Entry<Integer, MetadataReport> member =
                 reports.selectReports(report -> report.clusterId() != null).firstEntry();
         if (member != null) {
@@ -201,12 +206,11 @@ final class DescentGuard {
                     + member.getValue().clusterId() + "; " + REMEDY
                     + ", or give that broker an empty data directory if this cluster is new";
         }
-        // A broker with an emptied disk looks like the first of a new cluster, and can connect before the others.
-        // Fewer brokers than a topic needs therefore create none.
-        return reports.selectReports(_ -> true).size() < PartitionState.MIN_REPLICA_COUNT
-                        || monotonicClockMs.getAsLong() - startMs < CLUSTER_CREATION_DELAY_MS
-                ? "the controllers are empty, and wait for the first " + PartitionState.MIN_REPLICA_COUNT
-                        + " brokers before they create a cluster"
-                : null;
+        return null;
+    }
+
+    /** Returns whether running brokers have had the time to connect, and so to prevent the creation of a cluster. */
+    boolean hasAwaitedBrokers() {
+        return monotonicClockMs.getAsLong() - startMs >= CLUSTER_CREATION_DELAY_MS;
     }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.recovery.ClusterInitialization;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -9,6 +10,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.RaftSettings;
+import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.AliasedNetwork;
 import io.epochlog.testkit.Simulation;
@@ -25,6 +27,7 @@ import java.util.function.BooleanSupplier;
 final class TestCluster {
     static final List<Integer> CONTROLLER_IDS = List.of(9001, 9002, 9003);
     static final long TIMEOUT_MS = 20_000;
+    private static final int OPERATOR_NODE_ID = 8_000;
 
     /** Leadership stays where an election put it. */
     static final ControllerSettings WITHOUT_BALANCING =
@@ -50,6 +53,10 @@ final class TestCluster {
         for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
             getBroker(brokerId).startProcess();
         }
+        NodeRuntime operator = simulation.getNode(OPERATOR_NODE_ID).start();
+        waitUntil(
+                ClusterInitialization.initializeCluster(operator.loop(), operator.network(), voters, TIMEOUT_MS)
+                        ::isDone);
         waitUntil(() -> brokers.values().stream().allMatch(broker -> broker.getIdentity() != null));
         runForMs(2_000);
     }

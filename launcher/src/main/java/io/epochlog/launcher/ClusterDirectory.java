@@ -28,6 +28,11 @@ public record ClusterDirectory(Path root) {
         return root.resolve("snapshots/node-" + nodeId);
     }
 
+    /** Exists from the creation of the directory until its cluster is initialized, so that a failed first start can be repeated. */
+    Path getUninitializedMarkerFile() {
+        return root.resolve("cluster.uninitialized");
+    }
+
     Path getLockFile() {
         return root.resolve("cluster.lock");
     }

@@ -1,9 +1,17 @@
 package io.epochlog.launcher;
 
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.server.PeerCommands;
+import io.epochlog.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs epochlog nodes from this JVM's class path, or from another release. */
@@ -54,5 +62,25 @@ public final class EpochlogProgram implements NodeProgram {
     @Override
     public boolean hasMetricsPort() {
         return true;
+    }
+
+    @Override
+    public void initializeCluster(ClusterDirectory directory, ClusterSpec spec, Duration timeout)
+            throws IOException, InterruptedException {
+        if (releaseDirectory != null && isSelfInitializing(releaseDirectory)) {
+            return;
+        }
+        NodeConfig config = NodeConfig.readConfig(directory.getConfigFile(ClusterSpec.FIRST_CONTROLLER_ID), Map.of());
+        Map<Integer, Endpoint> controllers = spec.listNodes(NodeRole.CONTROLLER).stream()
+                .collect(Collectors.toMap(NodeSpec::id, node -> new Endpoint(node.host(), node.peerPort())));
+        PeerCommands.initializeCluster(config, controllers, timeout.toMillis());
+    }
+
+    /** Releases before 0.4.0 have no {@code cluster init}. */
+    private static boolean isSelfInitializing(Path releaseDirectory) throws IOException {
+        try (DirectoryStream<Path> jars =
+                Files.newDirectoryStream(releaseDirectory.resolve("lib"), "*epochlog-server-0.[123].*")) {
+            return jars.iterator().hasNext();
+        }
     }
 }

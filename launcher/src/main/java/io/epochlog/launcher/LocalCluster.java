@@ -1,6 +1,7 @@
 package io.epochlog.launcher;
 
 import io.epochlog.launcher.ManifestFile.Manifest;
+import io.epochlog.runtime.OperatorException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,7 +136,11 @@ public final class LocalCluster {
         ClusterSpec previousSpec = manifestFile.runLocked(() -> replaceSpec(spec));
         try {
             List<NodeSpec> controllersFirst = spec.listNodes().reversed();
-            waitForNodes(spawnStoppedNodes(controllersFirst), "ready", StartingNode::isReady);
+            List<StartingNode> started = spawnStoppedNodes(controllersFirst);
+            if (Files.exists(directory.getUninitializedMarkerFile())) {
+                initializeCluster(spec, started);
+            }
+            waitForNodes(started, "ready", StartingNode::isReady);
         } catch (LauncherException e) {
             if (listRunningNodeIds().isEmpty()) {
                 manifestFile.runLocked(() -> replaceSpec(previousSpec));
@@ -303,6 +308,18 @@ public final class LocalCluster {
         });
     }
 
+    /** Kills all of {@code started} on a failure. */
+    private void initializeCluster(ClusterSpec spec, List<StartingNode> started) {
+        waitForNodes(started, "listening", StartingNode::isListening);
+        try {
+            program.initializeCluster(directory, spec, getStartTimeout());
+            Files.deleteIfExists(directory.getUninitializedMarkerFile());
+        } catch (IOException | InterruptedException | OperatorException e) {
+            killProcesses(started.stream().map(StartingNode::process).toList());
+            throw new LauncherException("cannot initialize the cluster in " + directory.root(), e);
+        }
+    }
+
     /** Stores {@code spec} and returns the layout to restore if the start fails. Requires the manifest lock. */
     private ClusterSpec replaceSpec(ClusterSpec spec) throws IOException {
         Manifest previous = manifestFile
@@ -333,6 +350,9 @@ public final class LocalCluster {
         }
         for (NodeSpec node : spec.listNodes()) {
             NodeConfigFile.writeConfig(directory, spec, node);
+        }
+        if (!Files.exists(directory.getManifestFile())) {
+            Files.writeString(directory.getUninitializedMarkerFile(), "");
         }
         manifestFile.writeManifest(new Manifest(spec, running));
         return stored;

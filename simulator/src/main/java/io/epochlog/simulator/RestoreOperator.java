@@ -2,14 +2,12 @@ package io.epochlog.simulator;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerQuorum;
-import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.SimulatedDisk;
-import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +169,6 @@ final class RestoreOperator {
 
     /** A forced election can leave a majority of one broker, which may then lose its disk. No intact broker is named as lost. */
     private void startAttempt() {
-        discardNewCluster();
         recoveringId = cluster.getControllerIds()
                 .get(random.nextInt(cluster.getControllerIds().size()));
         int brokerId = pickBrokerId();
@@ -182,22 +179,6 @@ final class RestoreOperator {
                         ? Set.of(brokerId)
                         : Set.of(),
                 QUERY_TIMEOUT_MS);
-    }
-
-    /** Follows the advice of controllers that have formed a cluster with an emptied broker. */
-    private void discardNewCluster() {
-        if (!String.valueOf(cluster.findInactiveReason()).contains("formed the new clusterId")) {
-            return;
-        }
-        MetadataImage newImage = cluster.getImage();
-        acknowledgedUserNames.removeAll(newImage.getSecurity().getUserNames());
-        cluster.restoreControllers(Map.of());
-        for (BrokerState broker : newImage.getBrokers()) {
-            SimulatedNode node = simulation.getNode(broker.identity().brokerId());
-            node.kill();
-            node.getDisk().wipe();
-            cluster.startNode(node.getNodeId());
-        }
     }
 
     /** Until the controllers have replicated the recovered log, a fault of one disk can destroy it. */

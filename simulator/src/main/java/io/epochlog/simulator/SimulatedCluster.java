@@ -2,6 +2,7 @@ package io.epochlog.simulator;
 
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.controller.ControllerNode;
+import io.epochlog.controller.recovery.ClusterInitialization;
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
@@ -39,6 +40,8 @@ public final class SimulatedCluster {
     /** The controllers that every layout has. */
     public static final List<Integer> CONTROLLER_IDS = ControllerLayout.THREE.listControllerIds();
 
+    private static final int OPERATOR_NODE_ID = 8_000;
+
     private final Simulation simulation;
     private final NodeSettings settings;
     private final Timeline timeline;
@@ -48,6 +51,7 @@ public final class SimulatedCluster {
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
     private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
     private boolean recovering;
+    private boolean initialized;
 
     public SimulatedCluster(Simulation simulation, int brokerCount, NodeSettings settings) {
         this.simulation = simulation;
@@ -227,9 +231,27 @@ public final class SimulatedCluster {
         });
     }
 
-    /** Starts every node, and waits until the cluster is healthy. */
+    /** Runs {@code cluster init} to its end. */
+    public CompletableFuture<ClusterInitialization.Result> initializeCluster() {
+        SimulatedNode machine = simulation.getNode(OPERATOR_NODE_ID);
+        NodeRuntime runtime = machine.start();
+        CompletableFuture<ClusterInitialization.Result> result = ClusterInitialization.initializeCluster(
+                runtime.loop(),
+                runtime.network(),
+                settings.layout().listConfiguredEndpoints(controllerIds.getFirst()),
+                10_000);
+        simulation.runUntil(result::isDone, 20_000);
+        machine.kill();
+        initialized = true;
+        return result;
+    }
+
+    /** Starts every node, initializes a new cluster, and waits until it is healthy. */
     public void startAllNodes() {
         listNodeIds().forEach(this::startNode);
+        if (!initialized) {
+            initializeCluster().join();
+        }
         simulation.runUntil(this::isHealthy, 20_000);
     }
 

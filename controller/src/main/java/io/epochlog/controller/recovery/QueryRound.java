@@ -4,10 +4,12 @@ import io.epochlog.controller.protocol.RecoveryMessage;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.Timer;
+import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -16,30 +18,36 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Sends one query to several nodes and collects the answers that arrive in time. Confined to the state thread. */
-final class QueryRound {
+final class QueryRound<M> {
     private final Map<Integer, PeerConnection> openConnections = new TreeMap<>();
-    private final Map<Integer, RecoveryMessage> answers = new TreeMap<>();
-    private final Consumer<Map<Integer, RecoveryMessage>> callback;
+    private final Map<Integer, M> answers = new TreeMap<>();
+    private final Codec<M> codec;
+    private final Consumer<Map<Integer, M>> callback;
     private final Timer timer;
 
-    private QueryRound(EventLoop loop, long timeoutMs, Consumer<Map<Integer, RecoveryMessage>> callback) {
+    /** Runs {@code callback} exactly once, with the answers by node ID, and never inside a call of this class. */
+    QueryRound(EventLoop loop, Codec<M> codec, long timeoutMs, Consumer<Map<Integer, M>> callback) {
+        this.codec = codec;
         this.callback = callback;
         timer = loop.scheduleMs(timeoutMs, this::completeRound);
     }
 
-    /** Runs {@code callback} exactly once, with the answers by node ID, and never inside this call. */
+    /** Runs one round on the RECOVERY service. */
     static void queryNodes(
             NodeRuntime runtime,
             Map<Integer, Endpoint> nodes,
             RecoveryMessage.Query query,
             long timeoutMs,
             Consumer<Map<Integer, RecoveryMessage>> callback) {
-        QueryRound round = new QueryRound(runtime.loop(), nodes.isEmpty() ? 0 : timeoutMs, callback);
+        new QueryRound<>(runtime.loop(), RecoveryMessage.CODEC, nodes.isEmpty() ? 0 : timeoutMs, callback)
+                .sendQuery(runtime.network(), nodes, PeerService.RECOVERY, query);
+    }
+
+    void sendQuery(PeerNetwork network, Map<Integer, Endpoint> nodes, PeerService service, M query) {
         nodes.forEach((nodeId, endpoint) -> {
-            PeerConnection connection =
-                    runtime.network().connect(nodeId, endpoint, PeerService.RECOVERY, round.new AnswerListener(nodeId));
-            round.openConnections.put(nodeId, connection);
-            connection.sendMessage(RecoveryMessage.CODEC, query);
+            PeerConnection connection = network.connect(nodeId, endpoint, service, new AnswerListener(nodeId));
+            openConnections.put(nodeId, connection);
+            connection.sendMessage(codec, query);
         });
     }
 
@@ -60,7 +68,7 @@ final class QueryRound {
         public void handleMessage(ByteBuffer bytes) {
             PeerConnection connection = Objects.requireNonNull(openConnections.get(nodeId));
             ByteBuffer copy = ByteBuffer.allocate(bytes.remaining()).put(bytes).flip();
-            answers.put(nodeId, connection.decodeMessage(RecoveryMessage.CODEC, copy));
+            answers.put(nodeId, connection.decodeMessage(codec, copy));
             connection.close();
             handleClose(CloseReason.CLOSED);
         }

@@ -19,5 +19,7 @@ public enum PeerService {
     /** Broker to broker: the requests between group coordinators and the leaders that expire records. */
     RETENTION,
     /** Broker to broker: the groups of an offsets partition. */
-    GROUP_LISTING
+    GROUP_LISTING,
+    /** The command {@code cluster init}, in the name of any node, to a controller. */
+    INITIALIZATION
 }

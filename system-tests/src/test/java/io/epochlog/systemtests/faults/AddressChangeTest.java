@@ -90,6 +90,12 @@ class AddressChangeTest {
 
     private static final class HostsFileProgram implements NodeProgram {
         @Override
+        public void initializeCluster(ClusterDirectory directory, ClusterSpec spec, Duration timeout)
+                throws IOException, InterruptedException {
+            new EpochlogProgram().initializeCluster(directory, spec, timeout);
+        }
+
+        @Override
         public List<String> prepareNode(ClusterDirectory directory, ClusterSpec spec, NodeSpec node) {
             List<String> arguments = new ArrayList<>(new EpochlogProgram().prepareNode(directory, spec, node));
             arguments.addFirst("-Djdk.net.hosts.file=" + getHostsFile(directory));

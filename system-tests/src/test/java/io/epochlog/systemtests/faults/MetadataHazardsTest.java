@@ -1,6 +1,7 @@
 package io.epochlog.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
@@ -12,6 +13,7 @@ import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
 import io.epochlog.systemtests.fixture.WireClient;
 import io.epochlog.wire.EncodedRequest;
+import java.io.File;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -67,28 +69,42 @@ class MetadataHazardsTest {
     }
 
     @Test
-    void clusterFormedByEmptyControllersAndAnEmptiedBrokerIsReplacedByTheOldOne() throws Exception {
+    void emptyControllersAndAnEmptiedBrokerFormNoClusterAndAreRecovered() throws Exception {
         LocalCluster cluster = fixture.getCluster();
         fixture.getClients().createTopic(TOPIC, 1);
         List<LogRecord> records = fixture.getClients().produceRecords(TOPIC, 100);
         List<Integer> emptiedIds = Stream.concat(
                         cluster.getControllers().stream().map(NodeSpec::id), Stream.of(0))
                 .toList();
+        assertThat(runInitialization().assertSuccess().output()).contains("Nothing was changed");
         cluster.killCluster();
         emptiedIds.forEach(cluster::wipeDisk);
         emptiedIds.forEach(cluster::startNode);
-        ClusterControl.waitUntil("broker 0 is ready", () -> fixture.readMetric(0, "ready") == 1);
+        for (int nodeId : emptiedIds) {
+            File logFile = cluster.getDirectory().getLogFile(nodeId).toFile();
+            ClusterControl.waitUntil(
+                    "node " + nodeId + " warns that the cluster is not initialized",
+                    () -> linesOf(logFile).stream()
+                            .anyMatch(line -> line.contains("WARN") && line.contains("epochlog cluster init")));
+        }
+        assertThat(control.sumControllerMetric("controller_active")).isZero();
 
         List.of(1, 2, 3).forEach(cluster::startNode);
-        ClusterControl.waitUntil("the controllers halt", () -> control.sumControllerMetric("controller_halted") == 3);
+        runInitialization().assertFailure("belongs to clusterId=");
         emptiedIds.forEach(cluster::killNode);
-        runRecovery().assertFailure("move their data directories away");
-        emptiedIds.forEach(cluster::wipeDisk);
         runRecovery().assertSuccess();
         emptiedIds.forEach(cluster::startNode);
 
         assertThat(control.verifyReplicas()).isEqualTo(records.size());
         assertThat(fixture.getClients().readTopic(TOPIC)).isEqualTo(records);
+    }
+
+    private CommandResult runInitialization() {
+        return TestProcess.createEpochlog(
+                        "cluster",
+                        "init",
+                        "--config=" + fixture.getCluster().getDirectory().getConfigFile(0))
+                .run();
     }
 
     private CommandResult runRecovery() {
