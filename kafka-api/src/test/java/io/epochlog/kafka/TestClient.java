@@ -6,6 +6,7 @@ import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.session.ClientConnection;
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.Topic;
@@ -36,6 +37,7 @@ public final class TestClient implements ClientConnection {
     private final Simulation simulation;
     private final EventLoop loop;
     private final ClientSession session;
+    private final @Nullable ClientListener listener;
     private final ArrayDeque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
     private int nextCorrelationId;
@@ -54,7 +56,8 @@ public final class TestClient implements ClientConnection {
     public boolean closed;
     public boolean readingPaused;
 
-    TestClient(Simulation simulation, TestCluster.Broker broker) {
+    TestClient(Simulation simulation, TestCluster.Broker broker, @Nullable ClientListener listener) {
+        this.listener = listener;
         this.simulation = simulation;
         loop = broker.runtime().loop();
         session = broker.api().openSession(this);
@@ -162,6 +165,11 @@ public final class TestClient implements ClientConnection {
 
     public void setUnsentBytes(long sizeBytes) {
         loop.execute(() -> session.handleUnsentBytes(sizeBytes));
+    }
+
+    @Override
+    public @Nullable ClientListener findListener() {
+        return listener;
     }
 
     @Override

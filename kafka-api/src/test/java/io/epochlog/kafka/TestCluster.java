@@ -1,5 +1,6 @@
 package io.epochlog.kafka;
 
+import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -68,7 +69,11 @@ public final class TestCluster {
     }
 
     public TestClient connectClient(int brokerId) {
-        return new TestClient(simulation, getBroker(brokerId));
+        return new TestClient(simulation, getBroker(brokerId), null);
+    }
+
+    public TestClient connectClient(int brokerId, String listenerName) {
+        return new TestClient(simulation, getBroker(brokerId), new ClientListener(listenerName, true, List.of()));
     }
 
     public Topic createTopic(String name, int partitionCount) {

@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
@@ -75,12 +76,28 @@ public final class MetadataHandler {
      * that broker would make it back off exponentially, so the request waits for them.
      */
     public void handleMetadata(Exchange exchange, MetadataRequestData request) {
+        BrokerState self = context.getImage().findBroker(context.runtime().nodeId());
+        if (self != null && !hasListener(self, exchange.getSession())) {
+            refuseUnregisteredListener(exchange.getSession());
+            return;
+        }
         if (request.topics() != null) {
 
             Set<MetadataRequestTopic> distinctTopics = new TreeSet<>(TOPIC_ORDER);
             request.topics().removeIf(topic -> !distinctTopics.add(topic));
         }
         context.leaders().awaitElections(() -> answerMetadata(exchange, request));
+    }
+
+    /** Below feature version 4, a registration holds only the default listener, so the response would list no broker. */
+    private void refuseUnregisteredListener(Session session) {
+        context.refusals()
+                .recordClose(
+                        session,
+                        RefusalLog.Kind.BAD_REQUEST,
+                        "listener=" + session.getListener().name()
+                                + " needs featureVersion=4; run `epochlog cluster finalize-upgrade`, and restart this broker");
+        session.closeConnection();
     }
 
     private void answerMetadata(Exchange exchange, MetadataRequestData request) {
@@ -200,10 +217,14 @@ public final class MetadataHandler {
             return self.identity().brokerId();
         }
         return image.getBrokers().stream()
-                .filter(BrokerState::live)
+                .filter(broker -> broker.live() && hasListener(broker, session))
                 .mapToInt(broker -> broker.identity().brokerId())
                 .findFirst()
                 .orElse(context.runtime().nodeId());
+    }
+
+    private static boolean hasListener(BrokerState broker, Session session) {
+        return broker.profile().findKafkaEndpoint(session.getListener().name()) != null;
     }
 
     private final class ThrottledRequest implements MetadataThrottle.Request {

@@ -55,7 +55,7 @@ public final class RefusalLog {
         }
     }
 
-    void recordClose(Session session, Kind kind, String reason) {
+    public void recordClose(Session session, Kind kind, String reason) {
         recordRefusal(
                 kind,
                 () -> "closing the connection from "

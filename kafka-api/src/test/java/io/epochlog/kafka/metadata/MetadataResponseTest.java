@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +61,31 @@ class MetadataResponseTest {
                         .partitions()
                         .size())
                 .containsOnly(2);
+    }
+
+    @Test
+    void namesControllerThatHasTheListenerOfTheClient() {
+        BrokerState broker = cluster.controller.image.findBroker(2);
+        Endpoint endpoint = broker.profile().kafkaEndpoint();
+        cluster.controller.commitRecords(List.of(new MetadataRecord.PutBroker(broker.withProfile(new BrokerProfile(
+                endpoint, broker.profile().peerEndpoint(), "", "host", Map.of("outside", endpoint))))));
+        cluster.simulation.runForMs(10);
+
+        MetadataResponseData response =
+                cluster.connectClient(2, "outside").callApi(new MetadataRequestData(), MetadataResponseData.class);
+
+        assertThat(response.controllerId()).isEqualTo(2);
+    }
+
+    @Test
+    void closesConnectionOfUnregisteredListenerInsteadOfListingNoBroker() {
+        TestClient client = cluster.connectClient(2, "outside");
+
+        client.sendRequest(new MetadataRequestData());
+        cluster.simulation.runForMs(10);
+
+        assertThat(client.closed).isTrue();
+        assertThat(client.getResponseCount()).isZero();
     }
 
     @Test
