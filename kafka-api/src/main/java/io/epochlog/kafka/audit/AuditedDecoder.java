@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -45,7 +46,14 @@ public record AuditedDecoder(ApiKeys apiKey, RequestDecoder decoder) implements 
 
     /** The generated messages have no common accessor for their error codes, but all print them alike. No response has a secret. */
     private static String describeResult(ApiMessage response) {
-        String text = response.toString();
+        // A CreateTopics response repeats every setting for each topic, 5 KB of text.
+        String text = response instanceof CreateTopicsResponseData creation
+                ? creation.topics().stream()
+                        .map(topic -> "name=%s errorCode=%d errorMessage=%s"
+                                .formatted(topic.name(), topic.errorCode(), topic.errorMessage()))
+                        .toList()
+                        .toString()
+                : response.toString();
         List<String> errorNames = Pattern.compile("[eE]rrorCode=(-?[1-9]\\d{0,3})")
                 .matcher(text)
                 .results()
