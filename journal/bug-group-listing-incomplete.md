@@ -10,3 +10,15 @@
 - **Open:** the protocol has no snapshot across brokers, so answers that are more than 2 s apart can still miss a move (`KnownGroupIssuesTest`). A broker cannot tell a late retry from a new listing. After the fix, the tester's script saw 1 incomplete listing in 4,522, against 3 to 21 before; that one was not traced.
 - **Test:** `MembershipTest.refusesListingWhileOffsetsPartitionHasNoCoordinator`, `CoordinatorDisruptionTest.listsGroupsOfMovedPartitionBriefly` and `refusesListingOfMovedPartitionToClientThatWouldRepeatItsGroups`, `GroupHandlerTest`.
 - **Cost:** No listing while an offsets partition is offline. Another librdkafka process with the same address and `client.id` can get the error in place of the one that lacks the broker.
+
+## One complete listing
+
+From 0.4.0, up to nine brokers each gather all offsets partitions (`ClusterListing`, `GroupListingTest`), so one of their answers is enough.
+
+| Option | Result |
+|---|---|
+| Every broker gathers | A client of 1,000 brokers would receive each group 1,000 times |
+| Exactly one broker gathers, for all clients | The choice of that broker can change during a listing, like a coordinator |
+| Gather for every client that was taken to merge listings | Wrong, by their sources. kafka-python's rewritten admin client concatenates the listings, and exporters that use sarama describe each group at the broker that listed it |
+
+Only Java and kafka-python below version 3 get it. The other clients keep the rules above, and the open case.

@@ -72,6 +72,18 @@ class KnownGroupIssuesTest {
         assertPromise(client.fetchOffsets().isEmpty(), "a commit with an error has stored offset=9");
     }
 
+    /** Version 5 has neither leader epochs nor topic IDs, so this commit equals one in the new topic. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void refusesPositionWithoutEpochInTopicThatEarlierReleaseRecreated() {
+        fixture.deleteTopic("events");
+        fixture.createSuccessor("events", 2, 8, 0, TopicConfig.DEFAULTS);
+
+        fixture.awaitResponse(client.sendCommit(client.createCommit(100, 0), 5));
+
+        assertPromise(client.fetchOffsets().isEmpty(), "the recreated topic has inherited offset=100");
+    }
+
     /** Go clients send epoch 0 where the application sets none. Only sarama never sends a real one. */
     @Test
     @ExpectedToFail(withExceptions = PromiseViolation.class)

@@ -1,0 +1,58 @@
+# A topic name never reuses an offset
+
+**Problem.** A consumer's position in a deleted topic skipped the records of a successor that started at offset 0. Many clients send neither a
+topic ID nor an epoch. Release 0.3.3 guessed from generations, owned partitions and earlier commits which commits to refuse, in six classes, and
+still had four known losses. A default KafkaJS member was a fifth: it rejoins before it commits, finds no offset, and starts at the end.
+
+**Decision.** The successor begins with an offset gap, so every old position is before its first record (`FirstOffsets`). Commits are raised to the
+first offset, and a group with members at the deletion gets the first offsets (`SuccessorOffsets`).
+
+Of 22 Java, librdkafka, kafka-python and KafkaJS consumers, this many missed records:
+
+| Consumers during the recreation | 0.3.3, three runs | 0.4.0, two runs |
+|---|---|---|
+| Running | 0 to 1 | 0 |
+| Suspended | 3 to 4 | 0 |
+| Suspended after a seek | 13 to 19 | 0 |
+| Suspended, and the coordinator is killed | 3 to 4 | 0 |
+
+## The first offset
+
+| Option | Result |
+|---|---|
+| The upper bound alone: 10^12 above the last epoch's start | 28 KB of gap batches more per partition with each recreation. Kept as the fallback |
+| The bound, lowered to the log ends that one ISR member of each partition reports | Chosen. A creation of that name waits for the reports, at most 2 s; the deletion does not |
+| Reporting high watermarks | Unsafe, since a follower's lags. It is now a mutation, which 7 of 200 seeds detect |
+| At 100,000 names, retiring the lowest one | The prototype's; it scans all names in each later deletion. Now 1,000 of the older half are retired at once |
+
+## Names that earlier releases deleted
+
+The metadata has neither their names nor their offsets. It shows only that some topic was deleted, or the metadata recovered: the first epoch is above 0.
+
+| Option | Result |
+|---|---|
+| Keep the old rules for such clusters | Keeps their losses and 900 lines |
+| Start every later topic at 10^12 | Collides with the records after one forced election |
+| Start it at 5 × 10^11 | Chosen: 14 KB per replica. A position after a forced election is above it and gets `OFFSET_OUT_OF_RANGE`, as before |
+
+Gaps exist from feature version 2, so this also holds before the finalization. After a rollback, 0.3.3 wrote, read and verified such a topic. Version 1
+refuses the creation. A topic that an earlier release already recreated does reuse offsets. For it, the refusal of old epochs and sarama's exception
+remain, and one rule replaces the others: a group with evidence of the deleted topic loses its members (`UnrecordedDeletions`). That misses a member
+which never committed in the deleted topic and uses KIP-848 or has rebalanced since.
+
+## Markers
+
+| Option | Result |
+|---|---|
+| The deleted topic's hidden offsets are the marker | A load cannot tell them from those of a group that was empty. Tombstones would be unsafe while a recovery can undo the deletion |
+| The deletion waits until all coordinators have committed their markers | Not built: it needs a new report, and state that survives a controller failover |
+| The metadata has each name's deletion index, and each offsets log the last index that it has marked | Chosen: a new coordinator completes the marking. One small write per offsets partition and deletion |
+| Drop the markers when the group becomes empty | **Wrong**, and found by an independent tester (a model): KafkaJS leaves and restarts when its topic is absent for a few seconds. It skipped 400 records in 2 of 9 recreations |
+
+`experiments/deletion-markers` models the chosen rule. It was written after the code; 1,000,000 schedules pass, and four weakened variants fail.
+
+**Costs.** Kafka's `testSendWithRecreatedTopic` would fail. A position without an epoch gets no error. A position or first offset that retention or
+DeleteRecords has passed in the successor is out of range, as in any topic; 0.3.3 replaced a refused one by the DeleteRecords offset.
+
+**Also tried.** The simulator's actors ran once on a topic with an initial gap, with adapted checks. Two seeds failed, and passed once transaction
+markers no longer took the broker's jumped clock; then 301 of 301 passed.
