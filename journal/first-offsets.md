@@ -40,6 +40,9 @@ refuses the creation. A topic that an earlier release already recreated does reu
 remain, and one rule replaces the others: a group with evidence of the deleted topic loses its members (`UnrecordedDeletions`). That misses a member
 which never committed in the deleted topic and uses KIP-848 or has rebalanced since.
 
+**Open:** a topic that starts at 5 × 10^11 and is deleted after a rollback leaves no trace but a higher first epoch, so its successor starts there again.
+An offset that grows with the first epoch would need gigabytes of gap batches after a recovery, which raises that epoch by 2^24.
+
 ## Markers
 
 | Option | Result |

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R12: a topic name never reuses an offset. */
 class FirstOffsetsTest {
@@ -101,6 +102,16 @@ class FirstOffsetsTest {
         assertThat(FirstOffsets.selectFirstOffset(batch, "events")).isEqualTo(expectedOffset);
         assertThat(FirstOffsets.selectFirstOffset(batch, Topic.OFFSETS_TOPIC_NAME))
                 .isZero();
+    }
+
+    /** The only trace that an earlier release leaves of the deletion is a higher first epoch. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void startsAboveTopicThatEarlierReleaseDeletedAfterRollback() {
+        long deletedFirstOffset = FirstOffsets.selectFirstOffset(createBatch(FeatureVersion.V3, 1), "events");
+
+        assertThat(FirstOffsets.selectFirstOffset(createBatch(FeatureVersion.V3, 2), "events"))
+                .isGreaterThan(deletedFirstOffset);
     }
 
     @Test
