@@ -139,8 +139,10 @@ public final class QuarantineReader {
         boolean consistent = window.get(index + MAGIC_POSITION) == RecordBatch.MAGIC_VALUE_V2
                 && batchBytes >= BatchHeader.SIZE_BYTES
                 && batchBytes <= Math.min(MAX_BATCH_BYTES, sizeBytes - position)
+                && BatchHeader.getRecordCount(window, index) >= 0
+                // Compaction leaves fewer records than offsets.
                 && BatchHeader.getRecordCount(window, index)
-                        == (batchBytes == BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getOffsetCount(window, index));
+                        <= (batchBytes == BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getOffsetCount(window, index));
         // A record's value can itself contain a batch. Only the successor of a batch with a damaged length starts
         // inside it.
         boolean embedded =

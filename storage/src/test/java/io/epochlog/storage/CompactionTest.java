@@ -2,6 +2,7 @@ package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -228,6 +229,20 @@ final class CompactionTest {
         long reserveBytes = fixture.settings.diskReserveBytes();
         fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + reserveBytes + excessBytes);
         return reserveBytes;
+    }
+
+    @Test
+    void quarantinedPartialBatchIsReadable() throws IOException {
+        log.commitBatch(
+                MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, log.parseRecords("a=1", "a=2"))
+                        .buffer());
+        log.compactLog();
+        List<ByteBuffer> batches = fixture.readLog(log.getLog());
+        fixture.awaitCompletion(done -> log.getLog().truncate(new LogPosition(1, 0), true, done));
+        assertThat(QuarantineReader.readAllBatches(
+                        fixture.disk, fixture.listFiles(".batches").getFirst()))
+                .hasSize(1)
+                .isEqualTo(batches);
     }
 
     @Test

@@ -200,6 +200,7 @@ final class PartitionQuarantine {
         return new RemovedBatch(
                 RemovedBatch.readPosition(batch),
                 BatchHeader.getRecordCount(batch, 0),
+                BatchHeader.getOffsetCount(batch, 0),
                 file,
                 0,
                 BatchHeader.getProducerId(batch, 0),

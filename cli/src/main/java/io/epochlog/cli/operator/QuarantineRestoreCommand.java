@@ -90,6 +90,7 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
                 RestorePlan plan = new RestorePlan(
                         quarantine,
                         new LeaderClient(cluster, client, connection.getTimeout(), topic, index),
+                        topic.config().isCompacted(),
                         includesUncertain);
                 if (isExecuted) {
                     plan.appendMissingRecords();

@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * @param producerPosition the producer epoch in the upper half, and the sequence in the lower
  */
 record RecordIdentity(
-        long producerId, UUID contentHash, long producerPosition, long timestampMs, boolean transactional) {
+        long producerId,
+        UUID contentHash,
+        long producerPosition,
+        long timestampMs,
+        boolean transactional,
+        long offset,
+        long keyHash) {
     /** The controller allocates no producer ID from here on. */
     private static final long FIRST_RESTORE_PRODUCER_ID = 1L << 62;
 
@@ -43,7 +49,9 @@ record RecordIdentity(
                     new UUID(hash.getLong(), hash.getLong()),
                     ((long) batch.producerEpoch() << Integer.SIZE) + record.sequence(),
                     record.timestamp(),
-                    batch.isTransactional()));
+                    batch.isTransactional(),
+                    record.offset(),
+                    computeKeyHash(record)));
         }
         return identities;
     }
@@ -71,6 +79,12 @@ record RecordIdentity(
     /** Returns the lowest producer position of the next producer epoch. */
     long getNextEpochPosition() {
         return ((producerPosition >> Integer.SIZE) + 1) << Integer.SIZE;
+    }
+
+    private static long computeKeyHash(Record record) {
+        MessageDigest digest = createDigest(0, 0);
+        addField(digest, record.key());
+        return ByteBuffer.wrap(digest.digest()).getLong();
     }
 
     private static MessageDigest createDigest(long firstValue, long secondValue) {

@@ -11,12 +11,14 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 /**
  * A quarantined batch that its partition's log lacks, without its content.
  *
+ * @param offsetCount exceeds {@code recordCount} if compaction has removed records
  * @param file the first file that holds it
  * @param divergenceOffset where the log that held it diverged; a producer's retry of the batch is not below this offset
  */
 record RemovedBatch(
         LogPosition position,
         int recordCount,
+        int offsetCount,
         QuarantineFile file,
         long divergenceOffset,
         long producerId,
@@ -31,7 +33,7 @@ record RemovedBatch(
     }
 
     long getEndOffset() {
-        return position.offset() + recordCount;
+        return position.offset() + offsetCount;
     }
 
     /** Returns whether a restore appended this batch, and a further election removed it again. */
@@ -52,6 +54,14 @@ record RemovedBatch(
 
     RemovedBatch withDivergenceAndOutcome(long offset, Outcome newOutcome) {
         return new RemovedBatch(
-                position, recordCount, file, offset, producerId, restoreProducerId, identities, newOutcome);
+                position,
+                recordCount,
+                offsetCount,
+                file,
+                offset,
+                producerId,
+                restoreProducerId,
+                identities,
+                newOutcome);
     }
 }

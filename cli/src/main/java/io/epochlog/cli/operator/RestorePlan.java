@@ -43,6 +43,12 @@ final class RestorePlan {
     private final Map<LogPosition, List<RecordCopies>> copiesByPosition = new HashMap<>();
     private final RetryIndex retries = new RetryIndex();
 
+    /** The hashes of the removed records' keys that producers have written since the first divergence, on a compacted topic. */
+    private final Set<Long> rewrittenKeyHashes = new HashSet<>();
+
+    /** The offset from which the scan has found every record. Compaction may have removed a retry below it. */
+    private long compactedEndOffset;
+
     enum Status {
         /** To be appended. */
         MISSING,
@@ -54,12 +60,15 @@ final class RestorePlan {
         DELETED,
         /** Its transaction was aborted, or no file holds its commit marker. */
         UNCOMMITTED,
-        /** No forced election removed it, a second copy may have been deleted, or an equal record was restored from a file that is not available. */
+        /**
+         * No forced election removed it, a second copy may have been deleted or compacted, it would supersede a newer record of its
+         * key, or an equal record was restored from a file that is not available.
+         */
         UNCERTAIN
     }
 
     /** Reads the log from the first divergence to its end. */
-    RestorePlan(PartitionQuarantine quarantine, RestoreTarget target, boolean includesUncertain) {
+    RestorePlan(PartitionQuarantine quarantine, RestoreTarget target, boolean compacted, boolean includesUncertain) {
         this.quarantine = quarantine;
         this.target = target;
         // An aborted batch is no copy of an equal committed one, so it is not compared.
@@ -71,7 +80,7 @@ final class RestorePlan {
                 recordCounts.merge(Status.UNCOMMITTED, (long) batch.recordCount(), Long::sum);
             }
         }
-        scanLog(batches);
+        scanLog(batches, compacted);
         // Producers' batches newest first, so that a retry is known before its original. Batches that a further
         // election
         // removed after their restore come last, because their positions do not show the original order.
@@ -110,7 +119,7 @@ final class RestorePlan {
         }
     }
 
-    private void scanLog(List<RemovedBatch> batches) {
+    private void scanLog(List<RemovedBatch> batches, boolean compacted) {
         Set<Long> producerIds =
                 batches.stream().map(RemovedBatch::restoreProducerId).collect(Collectors.toSet());
         Set<Long> originalProducerIds =
@@ -118,6 +127,10 @@ final class RestorePlan {
         Set<UUID> contentHashes = batches.stream()
                 .flatMap(batch -> batch.identities().stream())
                 .map(RecordIdentity::contentHash)
+                .collect(Collectors.toSet());
+        Set<Long> keyHashes = batches.stream()
+                .flatMap(batch -> batch.identities().stream())
+                .map(RecordIdentity::keyHash)
                 .collect(Collectors.toSet());
         ReplicaState log = quarantine.getLeaderLog();
         long offset = Math.max(
@@ -137,8 +150,24 @@ final class RestorePlan {
                             .filter(identity -> contentHashes.contains(identity.contentHash()))
                             .forEach(retries::addRecord);
                 }
+                if (compacted && !RecordIdentity.isRestoreProducerId(batch.producerId())) {
+                    RecordIdentity.listIdentities(batch).stream()
+                            .map(RecordIdentity::keyHash)
+                            .filter(keyHashes::contains)
+                            .forEach(rewrittenKeyHashes::add);
+                }
+                recordCompactedOffsets(offset, batch);
                 offset = batch.nextOffset();
             }
+        }
+    }
+
+    /** {@code batch} is the first that the log returned from {@code offset} on. */
+    private void recordCompactedOffsets(long offset, RecordBatch batch) {
+        if (batch.countOrNull() < batch.nextOffset() - batch.baseOffset()) {
+            compactedEndOffset = batch.nextOffset();
+        } else if (quarantine.getGaps().skipForward(offset) < batch.baseOffset()) {
+            compactedEndOffset = batch.baseOffset();
         }
     }
 
@@ -187,12 +216,12 @@ final class RestorePlan {
 
     private boolean isDeleted(RemovedBatch batch, int index) {
         OffsetGap gap = quarantine.findGap(batch.position());
-        return gap != null && batch.position().offset() + index < gap.deletedOffset();
+        return gap != null && batch.identities().get(index).offset() < gap.deletedOffset();
     }
 
     private boolean isUncertain(RemovedBatch batch) {
         return quarantine.findGap(batch.position()) == null
-                || quarantine.getLeaderLog().logStartOffset()
+                || Math.max(quarantine.getLeaderLog().logStartOffset(), compactedEndOffset)
                         > quarantine.getGaps().skipForward(batch.divergenceOffset());
     }
 
@@ -203,6 +232,8 @@ final class RestorePlan {
             boolean mayBeRestored = batch.producerId() >= 0
                     && unattributedContentHashes.contains(
                             batch.identities().get(index).contentHash());
+            boolean maySupersedeNewerRecord =
+                    rewrittenKeyHashes.contains(batch.identities().get(index).keyHash());
             Status status;
             if (isDeleted(batch, index)) {
                 status = Status.DELETED;
@@ -213,7 +244,7 @@ final class RestorePlan {
             } else if (restoredRecordsByProducerId.containsKey(batch.restoreProducerId())) {
                 // The run that restored the batch's other records found another copy of this one.
                 status = Status.RETRIED;
-            } else if ((isBatchUncertain || mayBeRestored) && !includesUncertain) {
+            } else if ((isBatchUncertain || mayBeRestored || maySupersedeNewerRecord) && !includesUncertain) {
                 status = Status.UNCERTAIN;
             } else {
                 status = Status.MISSING;

@@ -1,5 +1,6 @@
 package io.epochlog.cli.operator;
 
+import io.epochlog.storage.BatchHeader;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +34,7 @@ final class RestoredBatches {
     static MemoryRecords createBatch(ByteBuffer bytes, BitSet indexes, long producerId) {
         DefaultRecordBatch batch = (DefaultRecordBatch) RemovedBatch.decodeBatch(bytes);
         int recordCount = indexes.cardinality();
-        ByteBuffer records = recordCount == batch.countOrNull()
+        ByteBuffer records = recordCount == BatchHeader.getOffsetCount(bytes, 0)
                 ? bytes.duplicate().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD)
                 : selectRecords(batch, indexes);
         ByteBuffer result = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + records.remaining());

@@ -12,6 +12,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.TransactionBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -45,6 +47,7 @@ final class RestorePlanTest {
     private final List<ByteBuffer> log = new ArrayList<>();
     private List<EpochEntry> history = List.of(new EpochEntry(1, 0), new EpochEntry(5, 3));
     private final List<OffsetGap> laterGaps = new ArrayList<>();
+    private boolean compacted;
     private long deletedOffset;
     private long logStartOffset;
     private int remainingAppendCount = Integer.MAX_VALUE;
@@ -279,7 +282,7 @@ final class RestorePlanTest {
         QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "deleted", "removed"));
         PartitionQuarantine quarantine =
                 new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, List.of(file));
-        new RestorePlan(quarantine, target, true).appendMissingRecords();
+        new RestorePlan(quarantine, target, compacted, true).appendMissingRecords();
         assertThat(listValues()).doesNotContain("deleted");
     }
 
@@ -341,7 +344,7 @@ final class RestorePlanTest {
         assertThat(restoreRecords(file).countRecords(RestorePlan.Status.UNCERTAIN))
                 .isEqualTo(1);
         assertThat(listValues()).containsExactly("expired");
-        new RestorePlan(readQuarantine(file), target, true).appendMissingRecords();
+        new RestorePlan(readQuarantine(file), target, compacted, true).appendMissingRecords();
         assertThat(listValues()).containsExactly("expired", "a");
     }
 
@@ -384,7 +387,10 @@ final class RestorePlanTest {
                 createTransactionalBatch(9, 3, "open"));
 
         RestorePlan plan = new RestorePlan(
-                readQuarantine(new InMemoryFile(batches.subList(0, 5)), new InMemoryFile(batches)), target, true);
+                readQuarantine(new InMemoryFile(batches.subList(0, 5)), new InMemoryFile(batches)),
+                target,
+                compacted,
+                true);
         plan.appendMissingRecords();
 
         assertThat(listValues()).containsExactly("charge", "charge");
@@ -400,6 +406,66 @@ final class RestorePlanTest {
                 createMarker(7, true)));
 
         assertThat(listValues()).containsExactly("charge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordWhoseRetryMayBeCompactedIsUncertain(boolean isRetryInsideBatch) throws IOException {
+        log.add(
+                isRetryInsideBatch
+                        ? removeRecord(createBatch(5, GAP_END, 0, 3, "a", "b"), "b")
+                        : createBatch(5, GAP_END + 1, 0, 5, "c"));
+
+        RestorePlan plan = restoreRecords(createFile(createBatch(1, 3, 0, 4, "b")));
+
+        assertThat(listValues()).doesNotContain("b");
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(1);
+    }
+
+    @Test
+    void recordThatWouldSupersedeNewerValueIsUncertain() throws IOException {
+        compacted = true;
+        log.add(createBatch(5, GAP_END, 0, 5, "a=2"));
+
+        RestorePlan plan = restoreRecords(createFile(createBatch(1, 3, 0, 3, "a=1", "b=1")));
+
+        assertThat(listValues()).containsExactly("a=2", "b=1");
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(1);
+    }
+
+    @Test
+    void restoresRemainingRecordsOfCompactedBatch() throws IOException {
+        deletedOffset = 4;
+        ByteBuffer partialBatch = RetryEvidence.toRetriableBatch(
+                removeRecord(createBatch(1, 3, 0, 3, "a", "b", "c"), "a"), ByteBuffer.allocate(16));
+
+        restoreRecords(createFile(partialBatch, createBatch(1, 6, 0, 6, "d")));
+
+        assertThat(listValues()).containsExactly("b", "c", "d");
+        assertThat(RemovedBatch.decodeBatch(log.getFirst()))
+                .extracting(record -> record.offset() - GAP_END)
+                .containsExactly(0L, 1L);
+    }
+
+    private static ByteBuffer removeRecord(ByteBuffer batch, String value) {
+        RecordBatch source = RemovedBatch.decodeBatch(batch);
+        MemoryRecordsBuilder builder = MemoryRecords.builder(
+                ByteBuffer.allocate(batch.limit()),
+                Compression.NONE,
+                source.baseOffset(),
+                source.producerId(),
+                source.producerEpoch(),
+                source.baseSequence(),
+                false);
+        source.forEach(record -> {
+            if (!Utils.utf8(record.value()).equals(value)) {
+                builder.append(record);
+            }
+        });
+        builder.overrideLastOffset(source.lastOffset());
+        ByteBuffer result = builder.build().buffer();
+        BatchHeader.assignPosition(result, 0, source.baseOffset(), source.partitionLeaderEpoch());
+        return result;
     }
 
     private static ByteBuffer createTransactionalBatch(long offset, int producerEpoch, String value) {
@@ -422,7 +488,7 @@ final class RestorePlanTest {
 
     @CanIgnoreReturnValue
     private RestorePlan restoreRecords(QuarantineFile... files) throws IOException {
-        RestorePlan plan = new RestorePlan(readQuarantine(files), target, false);
+        RestorePlan plan = new RestorePlan(readQuarantine(files), target, compacted, false);
         plan.appendMissingRecords();
         return plan;
     }
@@ -457,11 +523,12 @@ final class RestorePlanTest {
         return new InMemoryFile(List.of(batches));
     }
 
-    /** A {@code producerEpoch} of -1 gives a batch without a producer ID. */
-    private static ByteBuffer createBatch(
+    /** A {@code producerEpoch} of -1 gives a batch without a producer ID. On a compacted topic, the first character of a value is its key. */
+    private ByteBuffer createBatch(
             int leaderEpoch, long baseOffset, int producerEpoch, int firstSequence, String... values) {
         SimpleRecord[] records = Stream.of(values)
-                .map(value -> new SimpleRecord(1, Utils.utf8(value)))
+                .map(value ->
+                        new SimpleRecord(1, compacted ? Utils.utf8(value.substring(0, 1)) : null, Utils.utf8(value)))
                 .toArray(SimpleRecord[]::new);
         return MemoryRecords.withIdempotentRecords(
                         baseOffset,
