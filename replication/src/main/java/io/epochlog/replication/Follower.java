@@ -18,6 +18,7 @@ import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.RangeRequest;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,10 +179,25 @@ final class Follower extends PrefetchBatch.Target implements Role {
         return session.prepareMessage(new FollowerMessage.CompactionReport(handle, ownState));
     }
 
-    /** Ends the fetch for a rewrite of the log, and returns the completion callback, which starts the next. */
-    Runnable interruptFetch() {
+    /** Ends the fetch, and starts the next with an empty log. Returns false if a new incarnation has to report that loss first. */
+    boolean tryRestartWithEmptyLog() {
         handle = session.replaceHandle(handle, getEpoch());
-        return beginRewrite();
+        phase = new Rewriting();
+        if (!requestLoss()) {
+            return false;
+        }
+        log.installSnapshot(LogSnapshot.EMPTY, false, beginRewrite());
+        return true;
+    }
+
+    private boolean requestLoss() {
+        // The ISR can change within an epoch.
+        PartitionState current =
+                Objects.requireNonNullElse(context.controller().getImage().findPartition(log.getPartitionId()), state);
+        return context.plannedLosses()
+                .requestLoss(
+                        log.getPartitionId(),
+                        current.findIsrMember(context.identity().brokerId()));
     }
 
     private FollowerCompaction getOrCreateCompaction() {
@@ -333,12 +349,7 @@ final class Follower extends PrefetchBatch.Target implements Role {
         // Another registration would start new epochs, each of which can restart the rebuild of another offsets log.
         boolean lossReported = OffsetsLogRebuild.isIncomplete(context, log)
                 && context.controller().isLogLost(log.getPartitionId());
-        if (emptied
-                && !lossReported
-                && !context.plannedLosses()
-                        .requestLoss(
-                                log.getPartitionId(),
-                                state.findIsrMember(context.identity().brokerId()))) {
+        if (emptied && !lossReported && !requestLoss()) {
             return;
         }
         context.metrics().committedTruncations.add(committed ? 1 : 0);

@@ -4,7 +4,6 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.LogCompaction;
-import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +53,10 @@ final class FollowerCompaction {
         if (endOffset == log.getLogStartOffset() && !leaderStateKnown) {
             applyState(leader, adoptState(leader, endOffset));
         } else if (own.isBehindHorizonOf(leader, endOffset) || leader.isBehindHorizonOf(own, endOffset)) {
-            // Deletion evidence: this log ends below committed records, so no clean election relies on it (R2).
+            // Deletion evidence: this log ends below committed records, and no election relies on it (R2).
+            if (!follower.tryRestartWithEmptyLog()) {
+                return;
+            }
             LOG.info(
                     "Rebuilding partition={}, whose logEndOffset={} is below a compaction horizon: own={}, leader={}",
                     log.getPartitionId(),
@@ -62,7 +64,6 @@ final class FollowerCompaction {
                     own,
                     leader);
             context.metrics().compactionRebuilds.increment();
-            log.installSnapshot(LogSnapshot.EMPTY, false, follower.interruptFetch());
         } else {
             applyState(
                     leader,

@@ -2,6 +2,7 @@ package io.epochlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.ConsumerActor;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +120,43 @@ final class CompactionScenarioTest {
         scenario.recoverBrokers(C);
         awaitRecords("b=1");
         assertThat(scenario.cluster.getCount("compaction_rebuilds_total")).isEqualTo(losesManifest ? 0 : 1);
+    }
+
+    /** R2: with B dead, the recorded ISR keeps C, and an election must not take its emptied log for a complete one. */
+    @Test
+    void recordedMemberReportsItsLogAsLostBeforeItRebuilds() {
+        startCluster(WITHOUT_DELAYS);
+        commitRecords(A, "a=1", "b=1");
+        awaitRecords("a=1", "b=1");
+        SimulatedDisk.Snapshot snapshot = scenario.getNode(C).getDisk().captureSnapshot();
+        commitRecords(A, "a", "b=2");
+        awaitRecords("b=2");
+        scenario.getNode(B).losePower();
+        scenario.waitUntil(() -> findIsrMember(B) == null);
+        scenario.getNode(C).losePower();
+        scenario.getNode(C).getDisk().restoreBlockSnapshot(snapshot);
+        BrokerIncarnation member = getIncarnation(C);
+        scenario.startBrokers(C);
+        scenario.waitUntil(() -> !getIncarnation(C).equals(member));
+        BrokerIncarnation restarted = getIncarnation(C);
+
+        scenario.waitUntil(() -> scenario.cluster.getCount("compaction_rebuilds_total") == 1);
+
+        assertThat(findIsrMember(C)).isEqualTo(member);
+        assertThat(getIncarnation(C)).isNotEqualTo(restarted);
+        scenario.getNode(A).losePower();
+        scenario.startBrokers(B);
+        scenario.runForMs(10_000);
+        scenario.recoverBrokers(A);
+        awaitRecords("b=2");
+    }
+
+    private @Nullable BrokerIncarnation findIsrMember(int brokerId) {
+        return scenario.getImage().findPartition(Scenario.PARTITION_ID).findIsrMember(brokerId);
+    }
+
+    private BrokerIncarnation getIncarnation(int brokerId) {
+        return scenario.getImage().findBroker(brokerId).identity();
     }
 
     /** With {@code rebuildsFollower}, the election cuts a filler in B's tail cache. */
