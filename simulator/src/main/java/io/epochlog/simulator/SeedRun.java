@@ -113,6 +113,13 @@ public final class SeedRun {
             awaitQuiescence();
         }
         checkQuarantines(topic);
+        if (topic.config().isCompacted() && random.nextInt(4) == 0) {
+            actors.forEach(actor -> actor.setStopped(false));
+            simulation.runForMs(1_500);
+            actors.forEach(actor -> actor.setStopped(true));
+            UncleanedSourceFault.injectFault(cluster, new PartitionId(topic.id(), 0));
+            awaitQuiescence();
+        }
         Invariants.checkState(
                 cluster.getCount("group_unexpected_errors_total") == 0, "a group coordinator failed; see --log");
     }

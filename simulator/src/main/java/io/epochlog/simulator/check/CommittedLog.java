@@ -47,8 +47,8 @@ public final class CommittedLog {
     public CommittedLog(PartitionId partitionId, boolean hasRecordIds) {
         this.partitionId = partitionId;
         this.hasRecordIds = hasRecordIds;
-        removedRecords = new RemovedRecords(partitionId);
         compaction = new CompactionChecker(partitionId);
+        removedRecords = new RemovedRecords(partitionId, compaction);
     }
 
     /** Returns the highest high watermark of any leader. */
@@ -60,9 +60,11 @@ public final class CommittedLog {
         return highestLogStartOffset;
     }
 
-    /** Returns an offset from which neither retention nor compaction has removed a record. */
-    public long getFirstRetainedOffset() {
-        return Math.max(highestLogStartOffset, compaction.getHighestPoint());
+    /** Returns the known offsets in the range whose records no compaction pass may have removed. */
+    public Stream<Long> streamLiveOffsets(long startOffset, long limitOffset) {
+        return recordIdsByOffset.subMap(startOffset, limitOffset).keySet().stream()
+                .filter(offset -> offset >= compaction.getHighestPoint()
+                        || !compaction.mayHaveRemoved(committedHistory.findEpochAt(offset), offset));
     }
 
     public CompactionChecker getCompaction() {
@@ -75,10 +77,6 @@ public final class CommittedLog {
 
     public boolean hasRecordsBetween(long startOffset, long limitOffset) {
         return !recordIdsByOffset.subMap(startOffset, limitOffset).isEmpty();
-    }
-
-    public Stream<Long> streamRecordOffsets(long startOffset, long limitOffset) {
-        return recordIdsByOffset.subMap(startOffset, limitOffset).keySet().stream();
     }
 
     /** Returns the lowest known offset of a committed record, or -1. */
@@ -169,8 +167,7 @@ public final class CommittedLog {
     /** Checks that a replica whose log ended at {@code oldEnd} keeps what that epoch's leader committed of it (P1). */
     public void checkTruncation(String source, LogPosition oldEnd, long newEndOffset) {
         long committedOffset = Math.min(oldEnd.offset(), highWatermarksByEpoch.getOrDefault(oldEnd.epoch(), 0L));
-        // A replica that ends below the horizon of a compacted log starts again.
-        if (newEndOffset < committedOffset && oldEnd.offset() >= compaction.getHighestHorizon()) {
+        if (newEndOffset < committedOffset) {
             throw createViolation(
                     "P1",
                     source + " truncated to offset=" + newEndOffset + ", but held committed records up to offset="

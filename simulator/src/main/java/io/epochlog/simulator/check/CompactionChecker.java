@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class CompactionChecker {
     private final PartitionId partitionId;
     private final Map<Integer, NavigableMap<Long, ByteBuffer>> originalsByEpoch = new HashMap<>();
+    private final RemovableRecords removableRecords = new RemovableRecords();
     private long highestPoint;
     private long highestHorizon;
 
@@ -61,8 +62,28 @@ public final class CompactionChecker {
 
     /** Notes batches that a leader has just appended. */
     void recordAppends(ByteBuffer batches) {
-        splitBatches(batches)
-                .forEach(batch -> getOriginals(batch).putIfAbsent(BatchHeader.getBaseOffset(batch, 0), batch));
+        for (ByteBuffer batch : splitBatches(batches)) {
+            getOriginals(batch).putIfAbsent(BatchHeader.getBaseOffset(batch, 0), batch);
+            removableRecords.addBatch(batch);
+        }
+    }
+
+    /** Returns the offsets of the records of {@code original}, an appended batch, that no pass may have removed. */
+    List<Long> listLiveOffsets(ByteBuffer original) {
+        List<Long> offsets = new ArrayList<>();
+        for (Record record : MemoryRecords.readableRecords(original.duplicate()).records()) {
+            if (!removableRecords.isRemovable(original, record, highestPoint, highestHorizon)) {
+                offsets.add(record.offset());
+            }
+        }
+        return offsets;
+    }
+
+    /** Returns whether a pass may have removed the record that the leader of {@code epoch} appended at {@code offset}. */
+    boolean mayHaveRemoved(int epoch, long offset) {
+        Map.Entry<Long, ByteBuffer> original =
+                originalsByEpoch.getOrDefault(epoch, new TreeMap<>()).floorEntry(offset);
+        return original != null && !listLiveOffsets(original.getValue()).contains(offset);
     }
 
     /**

@@ -6,6 +6,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.EpochHistory;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.QuarantineReader;
+import io.epochlog.storage.RetryEvidence;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,16 +16,19 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** The committed records of one partition that forced elections removed. Their offsets stay unused, and a copy survives (R9). */
 public final class RemovedRecords {
     private final PartitionId partitionId;
+    private final CompactionChecker compaction;
     private final NavigableMap<Long, RemovedBatch> batchesByOffset = new TreeMap<>();
 
-    /** The highest log start or compaction point of any log, by the last epoch of that log. */
+    /** The highest log start of any log, by the last epoch of that log. */
     private final NavigableMap<Integer, Long> logStartsByEpoch = new TreeMap<>();
 
-    RemovedRecords(PartitionId partitionId) {
+    RemovedRecords(PartitionId partitionId, CompactionChecker compaction) {
+        this.compaction = compaction;
         this.partitionId = partitionId;
     }
 
@@ -38,7 +42,9 @@ public final class RemovedRecords {
         batchesByOffset.forEach((offset, batch) -> {
             boolean expired = logStartsByEpoch.headMap(batch.forcedEpoch()).values().stream()
                     .anyMatch(logStart -> logStart >= batch.getEndOffset());
-            if (!expired && !quarantinedBatches.contains(batch.bytes())) {
+            if (!expired
+                    && !quarantinedBatches.contains(batch.bytes())
+                    && !hasCompactedCopy(batch.bytes(), quarantinedBatches)) {
                 throw new PromiseViolation(
                         "quarantine",
                         partitionId,
@@ -46,6 +52,22 @@ public final class RemovedRecords {
                                 + batch.forcedEpoch() + " removed");
             }
         });
+    }
+
+    /** Returns whether {@code original} is below the compaction point, and {@code copies} hold each of its live records. */
+    private boolean hasCompactedCopy(ByteBuffer original, Set<ByteBuffer> copies) {
+        long baseOffset = BatchHeader.getBaseOffset(original, 0);
+        Set<Long> copiedOffsets = new HashSet<>();
+        for (ByteBuffer copy : copies) {
+            if (BatchHeader.getBaseOffset(copy, 0) == baseOffset
+                    && BatchHeader.getLeaderEpoch(copy, 0) == BatchHeader.getLeaderEpoch(original, 0)) {
+                MemoryRecords.readableRecords(RetryEvidence.toPlainBatches(copy))
+                        .records()
+                        .forEach(record -> copiedOffsets.add(record.offset()));
+            }
+        }
+        return baseOffset < compaction.getHighestPoint()
+                && copiedOffsets.containsAll(compaction.listLiveOffsets(original));
     }
 
     void addBatch(ByteBuffer batch, int forcedEpoch) {
@@ -61,8 +83,7 @@ public final class RemovedRecords {
     }
 
     void recordLogStart(PartitionLog log) {
-        long offset =
-                Math.max(log.getLogStartOffset(), log.getCompaction().getState().point());
+        long offset = log.getLogStartOffset();
         if (offset > 0) {
             logStartsByEpoch.merge(log.getEpochHistory().getLastEpoch(), offset, Math::max);
         }

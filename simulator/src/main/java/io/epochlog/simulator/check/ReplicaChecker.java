@@ -253,7 +253,7 @@ public final class ReplicaChecker {
             checkedCommitEpoch = commitEpoch;
             if (newEnd.compareTo(end) < 0) {
                 recordEvent("truncates from " + end + " to " + newEnd);
-                if (Objects.requireNonNull(state).lastForcedEpoch() < 0) {
+                if (Objects.requireNonNull(state).lastForcedEpoch() < 0 && !isCompactionRebuild(newEnd)) {
                     committed.checkTruncation(name, end, newEnd.offset());
                 }
             }
@@ -267,6 +267,14 @@ public final class ReplicaChecker {
                 checkLeader(leader);
             }
             checkCommittedPrefix();
+        }
+
+        /** A log that ends below the horizon starts again empty. R2: a recorded ISR member has reported it as lost before. */
+        private boolean isCompactionRebuild(LogPosition newEnd) {
+            return newEnd.equals(LogPosition.EMPTY)
+                    && end.offset() < committed.getCompaction().getHighestHorizon()
+                    && (Objects.requireNonNull(state).findIsrMember(broker.getBrokerId()) == null
+                            || broker.node().getController().isLogLost(log.getPartitionId()));
         }
 
         private void recordAppends(long offset) {

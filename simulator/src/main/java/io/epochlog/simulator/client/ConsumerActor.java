@@ -11,6 +11,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.PartitionLog;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -252,9 +253,7 @@ public final class ConsumerActor extends ClientActor {
     private void checkNoRecordIsMissed() {
         if (committed.getForcedEpoch() >= 0 && !consumedEpochs.isEmpty()) {
             committed
-                    .streamRecordOffsets(consumedEpochs.firstKey(), position)
-                    // CompactionChecker covers the records below the point.
-                    .filter(offset -> offset >= committed.getCompaction().getHighestPoint())
+                    .streamLiveOffsets(consumedEpochs.firstKey(), position)
                     .filter(offset -> !consumedEpochs.containsKey(offset))
                     .findFirst()
                     .ifPresent(offset -> {
@@ -409,7 +408,25 @@ public final class ConsumerActor extends ClientActor {
             }
             if (confirmed && committed.coversEpoch(leader.epoch())) {
                 committed.recordBatches(batches, "a fetch from broker=" + broker.getBrokerId());
+                if (position < committed.getCompaction().getHighestPoint()) {
+                    checkNoLiveRecordIsOmitted(batches, expectedOffset);
+                }
             }
+        }
+
+        private void checkNoLiveRecordIsOmitted(ByteBuffer batches, long endOffset) {
+            Set<Long> offsets = new HashSet<>();
+            MemoryRecords.readableRecords(batches.duplicate())
+                    .records()
+                    .forEach(record -> offsets.add(record.offset()));
+            committed
+                    .streamLiveOffsets(position, endOffset)
+                    .filter(offset -> !offsets.contains(offset))
+                    .findFirst()
+                    .ifPresent(offset -> {
+                        throw committed.createViolation(
+                                "P3", "a fetch lacks the live records from offset=" + offset + " of a compacted log");
+                    });
         }
 
         /** The position moves past compacted batches, so logs can diverge after one that the consumer never received. */
