@@ -140,14 +140,19 @@ public final class QuarantineReader {
                 && batchBytes >= BatchHeader.SIZE_BYTES
                 && batchBytes <= Math.min(MAX_BATCH_BYTES, sizeBytes - position)
                 && BatchHeader.getRecordCount(window, index) >= 0
-                // Compaction leaves fewer records than offsets.
                 && BatchHeader.getRecordCount(window, index)
                         <= (batchBytes == BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getOffsetCount(window, index));
         // A record's value can itself contain a batch. Only the successor of a batch with a damaged length starts
         // inside it.
         boolean embedded =
                 position < damagedEndPosition && BatchHeader.getBaseOffset(window, index) != previousEndOffset;
-        return consistent && !embedded ? readRange(position, batchBytes) : null;
+        if (!consistent || embedded) {
+            return null;
+        }
+        ByteBuffer batch = readRange(position, batchBytes);
+        // Compaction leaves fewer records than offsets. Arbitrary bytes often do too, so such a header needs its CRC.
+        boolean partial = batchBytes > BatchHeader.SIZE_BYTES && BatchHeader.lacksRecords(batch, 0);
+        return !partial || BatchHeader.hasValidChecksum(batch) ? batch : null;
     }
 
     private void recordBatch(ByteBuffer batch) throws IOException {
