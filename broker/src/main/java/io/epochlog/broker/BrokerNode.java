@@ -66,6 +66,12 @@ public final class BrokerNode {
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);
         node.store.setListener(cycle);
         store.startFileMonitors();
+        if (!settings.profile().listenerEndpoints().isEmpty()) {
+            runtime.loop()
+                    .repeatEveryMs(
+                            ListenerReporter.INTERVAL_MS,
+                            new ListenerReporter(node.controller, settings.profile())::reportMissingListeners);
+        }
         cycle.register();
         return node;
     }

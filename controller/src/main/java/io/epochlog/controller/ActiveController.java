@@ -315,6 +315,9 @@ final class ActiveController {
             case ControllerRequest.AlterAcls alter -> SecurityOperations.alterAcls(batch, alter);
             case ControllerRequest.AlterQuotas alter -> SecurityOperations.alterQuotas(batch, alter);
             case ControllerRequest.AlterUser alter -> SecurityOperations.alterUser(batch, alter);
+            case ControllerRequest.BindProducerIds binding ->
+                ProducerIdBinding.bindProducerIds(batch, binding, runtime.loop().getWallClockMs());
+            case ControllerRequest.SetListeners listeners -> FeatureUpgrade.setListeners(batch, listeners);
             case ControllerRequest.AllocateProducerIds _ -> reply = allocateProducerIds(batch);
             case ControllerRequest.GetLineage get -> reply = getLineage(batch, get);
             case ControllerRequest.DeclareLost declare -> membership.declareLost(batch, declare.broker());

@@ -98,6 +98,7 @@ final class BarrierTracker {
                     ControllerRequest.AlterAcls _,
                     ControllerRequest.AlterUser _,
                     ControllerRequest.AlterQuotas _,
+                    ControllerRequest.BindProducerIds _,
                     ControllerRequest.AllocateProducerIds _,
                     ControllerRequest.DeclareLost _,
                     ControllerRequest.ForceElection _,

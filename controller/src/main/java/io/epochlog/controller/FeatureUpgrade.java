@@ -1,8 +1,11 @@
 package io.epochlog.controller;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.raft.MetadataLog;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.HashMap;
@@ -25,6 +28,20 @@ final class FeatureUpgrade {
     static void raiseVersion(WriteBatch batch, int featureVersion) {
         if (batch.getImage().getFeatureVersion() < featureVersion) {
             batch.changeImage(new MetadataRecord.SetFeatureVersion(featureVersion));
+        }
+    }
+
+    static void setListeners(WriteBatch batch, ControllerRequest.SetListeners request) {
+        BrokerState broker = RequestException.requireBroker(
+                batch.getImage(), request.broker().brokerId());
+        BrokerProfile profile = broker.profile();
+        if (broker.identity().equals(request.broker())) {
+            batch.changeImage(new MetadataRecord.PutBroker(broker.withProfile(new BrokerProfile(
+                    profile.kafkaEndpoint(),
+                    profile.peerEndpoint(),
+                    profile.rack(),
+                    profile.machine(),
+                    request.listenerEndpoints()))));
         }
     }
 

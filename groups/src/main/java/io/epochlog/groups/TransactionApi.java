@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
@@ -109,12 +111,19 @@ final class TransactionApi implements TransactionService {
             ProducerIdentity claimed = request.producerId() < 0
                     ? null
                     : new ProducerIdentity(request.producerId(), request.producerEpoch());
-            long spareProducerId = takeProducerId(id, client);
+            long spareProducerId;
+            try {
+                spareProducerId = takeProducerId(id, client);
+            } catch (ApiException refusal) {
+                client.sendResponse(errorResponse.apply(Errors.forException(refusal)));
+                return;
+            }
+            LongPredicate isOwnId = client.createOwnerTest();
             submitOperation(
                     id,
                     coordinator -> {
-                        ProducerIdentity producer =
-                                coordinator.initProducer(id, request.transactionTimeoutMs(), claimed, spareProducerId);
+                        ProducerIdentity producer = coordinator.initProducer(
+                                id, request.transactionTimeoutMs(), claimed, spareProducerId, isOwnId);
                         return new InitProducerIdResponseData()
                                 .setProducerId(producer.producerId())
                                 .setProducerEpoch((short) producer.epoch());
@@ -213,9 +222,16 @@ final class TransactionApi implements TransactionService {
         ProducerIdentity claimed = new ProducerIdentity(request.producerId(), request.producerEpoch());
         Transaction.Outcome outcome = request.committed() ? Transaction.Outcome.COMMITTED : Transaction.Outcome.ABORTED;
         boolean raisesEpoch = client.getContext().apiVersion() >= FIRST_END_VERSION_RAISING_EPOCH;
-        long spareProducerId = raisesEpoch && claimed.epoch() == TransactionCoordinator.MAX_CLIENT_EPOCH
-                ? takeProducerId(id, client)
-                : -1;
+        long spareProducerId;
+        try {
+            spareProducerId = raisesEpoch && claimed.epoch() == TransactionCoordinator.MAX_CLIENT_EPOCH
+                    ? takeProducerId(id, client)
+                    : -1;
+        } catch (ApiException refusal) {
+            client.sendResponse(new EndTxnResponseData()
+                    .setErrorCode(Errors.forException(refusal).code()));
+            return;
+        }
         long openNanos = client.getOpenNanos();
         submitOperation(
                 id,

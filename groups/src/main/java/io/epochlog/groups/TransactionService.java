@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -28,8 +29,11 @@ public interface TransactionService {
         /** Returns the monotonic time at which the connection was accepted. */
         long getOpenNanos();
 
-        /** Returns an unused producer ID that has {@code remainder} modulo {@code modulus}, or -1 if the broker has none now. */
+        /** Returns an unused producer ID that has {@code remainder} modulo {@code modulus}, or -1 if the broker has none now. Throws an {@code ApiException} if it never will. */
         long takeProducerId(int modulus, int remainder);
+
+        /** Returns a thread-safe test for the producer IDs that belong to the client's principal. */
+        LongPredicate createOwnerTest();
 
         void sendResponse(ApiMessage response);
 

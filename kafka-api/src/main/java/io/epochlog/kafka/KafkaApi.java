@@ -22,6 +22,7 @@ import io.epochlog.kafka.metadata.MetadataHandler;
 import io.epochlog.kafka.metadata.OmittedBrokers;
 import io.epochlog.kafka.produce.InitProducerIdHandler;
 import io.epochlog.kafka.produce.ProduceHandler;
+import io.epochlog.kafka.produce.ProducerIdOwnership;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AccessRules;
 import io.epochlog.kafka.security.AclHandler;
@@ -109,8 +110,9 @@ public final class KafkaApi {
         apis = new ApiRegistry(
                 settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
         registerSecurityApis();
-        registerDataApis();
-        registerTransactionApis(transactions);
+        ProducerIdOwnership ownership = new ProducerIdOwnership(context);
+        registerDataApis(ownership);
+        registerTransactionApis(transactions, ownership);
         registerAdminApis();
         registerClusterChangeApis();
         GroupHandler groupHandler = new GroupHandler(groups, context, omittedBrokers);
@@ -170,8 +172,8 @@ public final class KafkaApi {
                 quotas::handleAlterQuotas);
     }
 
-    private void registerDataApis() {
-        apis.registerInPlaceHandler(ApiKeys.PRODUCE, StartMode.PIPELINED, new ProduceHandler(context));
+    private void registerDataApis(ProducerIdOwnership ownership) {
+        apis.registerInPlaceHandler(ApiKeys.PRODUCE, StartMode.PIPELINED, new ProduceHandler(context, ownership));
         apis.registerInPlaceHandler(ApiKeys.FETCH, StartMode.SERIAL, new FetchHandler(context));
         OffsetLookupHandler lookups = new OffsetLookupHandler(context);
         apis.registerHandler(
@@ -186,9 +188,9 @@ public final class KafkaApi {
                 });
     }
 
-    private void registerTransactionApis(TransactionService transactions) {
+    private void registerTransactionApis(TransactionService transactions, ProducerIdOwnership ownership) {
         TransactionHandler handler = new TransactionHandler(
-                transactions, new InitProducerIdHandler(context), new OffsetCommitStalls(context));
+                transactions, new InitProducerIdHandler(context, ownership), new OffsetCommitStalls(context));
         apis.registerDecoder(ApiKeys.INIT_PRODUCER_ID, StartMode.PIPELINED, handler);
         TransactionService.API_KEYS.forEach(apiKey -> apis.registerDecoder(apiKey, StartMode.SERIAL, handler));
         OpenTransactionHandler openTransactions = new OpenTransactionHandler(context);

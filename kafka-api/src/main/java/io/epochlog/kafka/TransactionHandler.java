@@ -6,6 +6,7 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
@@ -48,7 +49,12 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
 
         @Override
         public long takeProducerId(int modulus, int remainder) {
-            return producerIds.takeProducerId(modulus, remainder);
+            return producerIds.takeProducerId(exchange.getSession().getAuthentication(), modulus, remainder);
+        }
+
+        @Override
+        public LongPredicate createOwnerTest() {
+            return producerIds.createOwnerTest(exchange.getSession().getAuthentication());
         }
 
         @Override

@@ -18,6 +18,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,11 +128,26 @@ public final class ScriptedController {
         }
     }
 
+    private void bindProducerIds(String principal, List<Long> producerIds) {
+        var entries = image.getSecurity().getProducerIdOwners().indexesByPrincipal();
+        var entry = entries.getOrDefault(principal, new MetadataRecord.PutPrincipalIndex(principal, entries.size(), 0));
+        commitRecords(List.of(entry));
+        producerIds.forEach(
+                producerId -> commitRecords(List.of(new MetadataRecord.ClaimProducerId(producerId, entry.index()))));
+    }
+
     private ControllerReply executeRequest(ControllerRequest request) {
         switch (request) {
             case ControllerRequest.AllocateProducerIds _ -> {
                 nextProducerId += 100;
                 return new ControllerReply.ProducerIdBlock(nextProducerId, 2);
+            }
+            case ControllerRequest.BindProducerIds binding -> {
+                if (image.getSecurity().getProducerIdOwners().start() == null) {
+                    commitRecords(List.of(new MetadataRecord.StartProducerIdBinding(
+                            nextProducerId + 100, SimulatedNode.WALL_CLOCK_ORIGIN_MS)));
+                }
+                binding.claimedIdsByPrincipal().forEach(this::bindProducerIds);
             }
             case ControllerRequest.CreateTopic creation -> {
                 if (image.findTopic(creation.name()) != null) {

@@ -212,6 +212,11 @@ public final class MetadataImage {
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
                 case MetadataRecord.PutUser user ->
                     newSecurity = newSecurity.putUser(user.userName(), user.verifiers());
+                case MetadataRecord.StartProducerIdBinding _,
+                        MetadataRecord.PutPrincipalIndex _,
+                        MetadataRecord.ClaimProducerId _ ->
+                    newSecurity = newSecurity.withProducerIdOwners(
+                            newSecurity.getProducerIdOwners().applyRecord(record));
                 case MetadataRecord.PutQuotas quotas ->
                     newSecurity = newSecurity.putQuotas(quotas.entity(), quotas.values());
                 case MetadataRecord.SetDecoySecret(UUID secret) -> newSecurity = newSecurity.withDecoySecret(secret);

@@ -100,6 +100,21 @@ public sealed interface MetadataRecord {
     @Since(4)
     record PutQuotas(QuotaEntity entity, Map<String, String> values) implements MetadataRecord {}
 
+    /** See {@link ProducerIdOwners}. {@code firstProducerId} is the controller's counter at {@code timeMs}. */
+    @WireTag(600)
+    @Since(4)
+    record StartProducerIdBinding(long firstProducerId, long timeMs) implements MetadataRecord {}
+
+    /** Assigns a unique index, which producer IDs may carry once {@code barrier} is stable. */
+    @WireTag(601)
+    @Since(4)
+    record PutPrincipalIndex(String principal, int index, long barrier) implements MetadataRecord {}
+
+    /** Assigns a producer ID that carries no index to a principal. */
+    @WireTag(602)
+    @Since(4)
+    record ClaimProducerId(long producerId, int principalIndex) implements MetadataRecord {}
+
     /** Sets {@link SecurityImage#findDecoySecret}. */
     @WireTag(620)
     @Since(4)

@@ -13,7 +13,8 @@ import org.pcollections.TreePSet;
 
 /** The users, ACLs and quotas of a {@link MetadataImage}. Immutable and thread-safe. */
 public final class SecurityImage {
-    static final SecurityImage EMPTY = new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0, TreePMap.empty(), null);
+    static final SecurityImage EMPTY =
+            new SecurityImage(TreePMap.empty(), TreePMap.empty(), 0, TreePMap.empty(), null, ProducerIdOwners.EMPTY);
 
     private final PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser;
     /** By principal, then by literal resource name. Prefixed ACLs are with the wildcard ones, under that name. */
@@ -22,13 +23,16 @@ public final class SecurityImage {
     private final int aclCount;
     private final PSortedMap<QuotaEntity, Map<String, String>> quotas;
     private final @Nullable UUID decoySecret;
+    private final ProducerIdOwners producerIdOwners;
 
     private SecurityImage(
             PSortedMap<String, Map<String, ScramVerifier>> verifiersByUser,
             PSortedMap<String, PSortedMap<String, PSortedSet<Acl>>> acls,
             int aclCount,
             PSortedMap<QuotaEntity, Map<String, String>> quotas,
-            @Nullable UUID decoySecret) {
+            @Nullable UUID decoySecret,
+            ProducerIdOwners producerIdOwners) {
+        this.producerIdOwners = producerIdOwners;
         this.decoySecret = decoySecret;
         this.quotas = quotas;
         this.verifiersByUser = verifiersByUser;
@@ -76,8 +80,16 @@ public final class SecurityImage {
         return decoySecret;
     }
 
+    public ProducerIdOwners getProducerIdOwners() {
+        return producerIdOwners;
+    }
+
+    SecurityImage withProducerIdOwners(ProducerIdOwners owners) {
+        return new SecurityImage(verifiersByUser, acls, aclCount, quotas, decoySecret, owners);
+    }
+
     SecurityImage withDecoySecret(UUID secret) {
-        return new SecurityImage(verifiersByUser, acls, aclCount, quotas, secret);
+        return new SecurityImage(verifiersByUser, acls, aclCount, quotas, secret, producerIdOwners);
     }
 
     SecurityImage putQuotas(QuotaEntity entity, Map<String, String> values) {
@@ -86,7 +98,8 @@ public final class SecurityImage {
                 acls,
                 aclCount,
                 values.isEmpty() ? quotas.minus(entity) : quotas.plus(entity, TreePMap.from(values)),
-                decoySecret);
+                decoySecret,
+                producerIdOwners);
     }
 
     SecurityImage putUser(String userName, Map<String, ScramVerifier> verifiers) {
@@ -97,7 +110,8 @@ public final class SecurityImage {
                 acls,
                 aclCount,
                 quotas,
-                decoySecret);
+                decoySecret,
+                producerIdOwners);
     }
 
     SecurityImage setAclPresent(Acl acl, boolean present) {
@@ -111,7 +125,8 @@ public final class SecurityImage {
                 buckets.isEmpty() ? acls.minus(acl.principal()) : acls.plus(acl.principal(), buckets),
                 aclCount + bucket.size() - oldBucket.size(),
                 quotas,
-                decoySecret);
+                decoySecret,
+                producerIdOwners);
     }
 
     void addRecords(List<MetadataRecord> records) {
@@ -121,6 +136,7 @@ public final class SecurityImage {
         verifiersByUser.forEach((userName, verifiers) -> records.add(new MetadataRecord.PutUser(userName, verifiers)));
         streamAcls().forEach(acl -> records.add(new MetadataRecord.PutAcl(acl)));
         quotas.forEach((entity, values) -> records.add(new MetadataRecord.PutQuotas(entity, values)));
+        producerIdOwners.addRecords(records);
     }
 
     private PSortedMap<String, PSortedSet<Acl>> getBuckets(String principal) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
@@ -106,9 +107,10 @@ public final class TransactionCoordinator {
      *
      * @param claimed the caller's identity if it recovers from an error, and null for a new instance
      * @param spareProducerId an unused ID, or -1 if the broker has none
+     * @param isOwnId accepts the producer IDs of the caller's principal; any other is replaced
      */
     public ProducerIdentity initProducer(
-            String id, int timeoutMs, @Nullable ProducerIdentity claimed, long spareProducerId) {
+            String id, int timeoutMs, @Nullable ProducerIdentity claimed, long spareProducerId, LongPredicate isOwnId) {
         ProducerRegistration known = table.findValue(id);
         Handover handover = claimed == null ? null : new Handover(claimed, Cause.INIT_REQUEST);
         if (known == null) {
@@ -133,9 +135,12 @@ public final class TransactionCoordinator {
             }
             throw Errors.CONCURRENT_TRANSACTIONS.exception();
         }
-        ProducerIdentity producer = cause != null && known.producer().epoch() <= MAX_CLIENT_EPOCH
-                ? known.producer()
-                : computeNextIdentity(known.producer(), spareProducerId);
+        ProducerIdentity producer = known.producer();
+        if (!isOwnId.test(producer.producerId())) {
+            producer = createIdentity(spareProducerId);
+        } else if (cause == null || producer.epoch() > MAX_CLIENT_EPOCH) {
+            producer = computeNextIdentity(producer, spareProducerId);
+        }
         registrations.putRegistration(
                 new ProducerRegistration(id, producer, handover, timeoutMs, last, clock.getWallClockMs()));
         connectionOrder.trustAllConnections(id);

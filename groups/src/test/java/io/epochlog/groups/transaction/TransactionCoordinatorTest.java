@@ -26,7 +26,7 @@ class TransactionCoordinatorTest {
     private static final PartitionId PARTITION = new PartitionId(new UUID(1, 2), 0);
 
     private final CoordinatorHost host = new CoordinatorHost();
-    private final ProducerIdentity producer = host.coordinator.initProducer(ID, TIMEOUT_MS, null, 100);
+    private final ProducerIdentity producer = initProducer(ID, TIMEOUT_MS, null, 100);
 
     @Test
     void sendsNoMarkerForUncommittedDecision() {
@@ -49,10 +49,10 @@ class TransactionCoordinatorTest {
         assertThat(endInVersion2(producer, COMMITTED)).isEqualTo(next).isEqualTo(new ProducerIdentity(100, 1));
         assertRefused(() -> endInVersion2(producer, ABORTED), Errors.INVALID_TXN_STATE);
         host.completeMarkers();
-        ProducerIdentity recovered = host.coordinator.initProducer(ID, TIMEOUT_MS, next, NO_SPARE_ID);
+        ProducerIdentity recovered = initProducer(ID, TIMEOUT_MS, next, NO_SPARE_ID);
         host.commitChanges();
         host.loadCommittedRecords();
-        assertThat(host.coordinator.initProducer(ID, TIMEOUT_MS, next, NO_SPARE_ID))
+        assertThat(initProducer(ID, TIMEOUT_MS, next, NO_SPARE_ID))
                 .isEqualTo(recovered)
                 .isEqualTo(new ProducerIdentity(100, 2));
     }
@@ -65,8 +65,7 @@ class TransactionCoordinatorTest {
         beginTransaction(next);
         assertRefused(() -> endInVersion2(producer, COMMITTED), Errors.PRODUCER_FENCED);
         assertRefused(() -> beginTransaction(producer), Errors.PRODUCER_FENCED);
-        assertRefused(
-                () -> host.coordinator.initProducer(ID, TIMEOUT_MS, producer, NO_SPARE_ID), Errors.PRODUCER_FENCED);
+        assertRefused(() -> initProducer(ID, TIMEOUT_MS, producer, NO_SPARE_ID), Errors.PRODUCER_FENCED);
         assertThat(host.coordinator.verifyPartition(ID, next, PARTITION).number())
                 .isEqualTo(2);
     }
@@ -104,13 +103,12 @@ class TransactionCoordinatorTest {
     void newInstanceWaitsForAbortAndOldOneCannotRecover() {
         beginTransaction(producer);
         CompletableFuture<ProducerIdentity> successor =
-                startOperation(() -> host.coordinator.initProducer(ID, TIMEOUT_MS, null, NO_SPARE_ID));
+                startOperation(() -> initProducer(ID, TIMEOUT_MS, null, NO_SPARE_ID));
         assertThat(successor).isNotDone();
         assertRefused(() -> endInVersion2(producer, ABORTED), Errors.PRODUCER_FENCED);
         host.completeMarkers();
         assertThat(successor).isCompletedWithValue(new ProducerIdentity(100, 2));
-        assertRefused(
-                () -> host.coordinator.initProducer(ID, TIMEOUT_MS, producer, NO_SPARE_ID), Errors.PRODUCER_FENCED);
+        assertRefused(() -> initProducer(ID, TIMEOUT_MS, producer, NO_SPARE_ID), Errors.PRODUCER_FENCED);
     }
 
     @Test
@@ -155,17 +153,33 @@ class TransactionCoordinatorTest {
         host.maxHeapBytes = 40_000;
         assertRefused(
                 () -> IntStream.range(0, 1_000)
-                        .forEach(index -> host.coordinator.initProducer("id-" + index, TIMEOUT_MS, null, 200 + index)),
+                        .forEach(index -> initProducer("id-" + index, TIMEOUT_MS, null, 200 + index)),
                 Errors.POLICY_VIOLATION);
-        ProducerIdentity longRunning = host.coordinator.initProducer(ID, 80_000_000, null, NO_SPARE_ID);
+        ProducerIdentity longRunning = initProducer(ID, 80_000_000, null, NO_SPARE_ID);
         beginTransaction(longRunning);
         host.simulation.runForMs(TimeUnit.HOURS.toMillis(2));
         host.loadCommittedRecords();
-        IntStream.range(0, 100)
-                .forEach(index -> host.coordinator.initProducer("new-" + index, TIMEOUT_MS, null, 2_000 + index));
+        IntStream.range(0, 100).forEach(index -> initProducer("new-" + index, TIMEOUT_MS, null, 2_000 + index));
         assertThat(host.table.getHeapBytes()).isLessThanOrEqualTo(30_000);
         assertThat(host.table.findValue("id-50")).isNull();
         assertThat(endInVersion2(longRunning, COMMITTED).epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void instanceOfAnotherPrincipalGetsItsOwnProducerId() {
+        beginTransaction(producer);
+
+        CompletableFuture<ProducerIdentity> successor = startOperation(
+                () -> host.coordinator.initProducer(ID, TIMEOUT_MS, null, 150, producerId -> producerId == 150));
+        host.completeMarkers();
+
+        assertThat(successor).isCompletedWithValue(new ProducerIdentity(150, 0));
+        assertThat(host.sentMarkers).extracting(Transaction::outcome).containsExactly(ABORTED);
+        assertRefused(() -> beginTransaction(producer), Errors.INVALID_PRODUCER_ID_MAPPING);
+    }
+
+    private ProducerIdentity initProducer(String id, int timeoutMs, ProducerIdentity claimed, long spareProducerId) {
+        return host.coordinator.initProducer(id, timeoutMs, claimed, spareProducerId, _ -> true);
     }
 
     private void beginTransaction(ProducerIdentity identity) {

@@ -25,6 +25,16 @@ public final class ProduceErrors {
             Errors.INVALID_PRODUCER_ID_MAPPING,
             "the producer ID was issued to another principal; create a new producer");
 
+    static final ApiError UNBOUND_PRODUCER_ID = new ApiError(
+            Errors.INVALID_PRODUCER_ID_MAPPING,
+            "the producer ID belongs to no principal, and was unused throughout the grace period; create a new producer");
+
+    static final ApiError RESERVED_PRODUCER_ID = new ApiError(
+            Errors.CLUSTER_AUTHORIZATION_FAILED, "a producer ID of 'quarantine restore' needs Alter on the cluster");
+
+    static final ApiError UNCONFIRMED_PRODUCER_ID = new ApiError(
+            Errors.NOT_ENOUGH_REPLICAS, "the controller has not confirmed the owner of the producer ID yet");
+
     private ProduceErrors() {}
 
     /** Returns null for a committed batch. */

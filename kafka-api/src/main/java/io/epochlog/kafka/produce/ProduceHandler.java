@@ -31,6 +31,7 @@ public final class ProduceHandler implements InPlaceHandler {
     private final BrokerContext context;
     private final TopicCache topics;
     private final RetryOrder retryOrder;
+    private final ProducerIdOwnership ownership;
     private final Metrics.Counter batchCounter;
     private final ProduceRequestReader stateReader = new ProduceRequestReader();
     private final BatchValidator stateValidator;
@@ -41,7 +42,8 @@ public final class ProduceHandler implements InPlaceHandler {
     /** Grows to one validator per network thread. */
     private final Queue<BatchValidator> idleValidators = new ConcurrentLinkedQueue<>();
 
-    public ProduceHandler(BrokerContext context) {
+    public ProduceHandler(BrokerContext context, ProducerIdOwnership ownership) {
+        this.ownership = ownership;
         this.context = context;
         topics = new TopicCache(context);
         retryOrder = new RetryOrder(context.getLoop());
@@ -104,7 +106,7 @@ public final class ProduceHandler implements InPlaceHandler {
     private void startOperation(Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex) {
         ProduceOperation operation = (ProduceOperation) exchange.getReusableFrame();
         if (operation == null) {
-            operation = new ProduceOperation(context, topics, retryOrder, writer, exchange);
+            operation = new ProduceOperation(context, topics, retryOrder, ownership, writer, exchange);
             exchange.setReusableFrame(operation);
         }
         batchCounter.add(operation.appendBatches(stateReader, errorsByBatchIndex));

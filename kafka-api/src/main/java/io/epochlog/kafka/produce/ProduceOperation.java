@@ -45,6 +45,7 @@ final class ProduceOperation implements ResponseFrame {
     private final BrokerContext context;
     private final TopicCache topics;
     private final RetryOrder retryOrder;
+    private final ProducerIdOwnership ownership;
     private final ProduceResponseWriter writer;
     private final Exchange exchange;
     private final StageSampler appendSampler;
@@ -68,11 +69,13 @@ final class ProduceOperation implements ResponseFrame {
             BrokerContext context,
             TopicCache topics,
             RetryOrder retryOrder,
+            ProducerIdOwnership ownership,
             ProduceResponseWriter writer,
             Exchange exchange) {
         this.context = context;
         this.topics = topics;
         this.retryOrder = retryOrder;
+        this.ownership = ownership;
         this.writer = writer;
         this.exchange = exchange;
         appendSampler = context.latencies().getAppendSampler();
@@ -281,11 +284,9 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         private @Nullable ApiError findRefusal(Topic targetTopic, ByteBuffer batch) {
-            return ProducerIdOwnership.mayUseId(
-                            BatchHeader.getProducerId(batch, batch.position()),
-                            exchange.getSession().getAuthentication())
-                    ? ProduceErrors.findPolicyError(targetTopic, batch, responseExpected)
-                    : ProduceErrors.FOREIGN_PRODUCER_ID;
+            ApiError refusal =
+                    ownership.findRefusal(BatchHeader.getProducerId(batch, batch.position()), exchange.getSession());
+            return refusal != null ? refusal : ProduceErrors.findPolicyError(targetTopic, batch, responseExpected);
         }
 
         private void handleFailure(AppendResult.Status status, Topic appendedTopic) {

@@ -62,6 +62,12 @@ public final class AccessGate {
                 || permissions.isAllowed(AclOperation.CREATE, ResourceType.TOPIC, name);
     }
 
+    /** Called on the state thread. */
+    public static boolean mayAlterCluster(BrokerContext context, Session session) {
+        Permissions permissions = findPermissions(context, session);
+        return permissions == null || permissions.isAllowedOnCluster(AclOperation.ALTER);
+    }
+
     /** Returns null if the client may do everything. */
     static @Nullable Permissions findPermissions(BrokerContext context, Session session) {
         SecuritySettings settings = context.settings().security();

@@ -15,6 +15,8 @@ public final class Authentication {
     private volatile boolean rawTokenExpected;
     private @Nullable SaslDialog dialog;
     private @Nullable TopicGrants grants;
+    private long verifiedProducerId = -1;
+    private long producerIdOfLastRefresh = -1;
 
     Authentication(ClientConnection connection, ClientListener listener) {
         this.listener = listener;
@@ -65,6 +67,24 @@ public final class Authentication {
         grants = newGrants;
     }
 
+    /** Returns the producer ID that was last found to belong to the principal, or -1. */
+    public long getVerifiedProducerId() {
+        return verifiedProducerId;
+    }
+
+    public void setVerifiedProducerId(long producerId) {
+        verifiedProducerId = producerId;
+    }
+
+    /** Returns a producer ID that the client sent before the image was last confirmed, or -1. */
+    public long getProducerIdOfLastRefresh() {
+        return producerIdOfLastRefresh;
+    }
+
+    public void setProducerIdOfLastRefresh(long producerId) {
+        producerIdOfLastRefresh = producerId;
+    }
+
     public @Nullable SaslDialog findDialog() {
         return dialog;
     }
@@ -79,5 +99,6 @@ public final class Authentication {
         rawTokenExpected = false;
         saslAccount = account;
         grants = null;
+        verifiedProducerId = -1;
     }
 }

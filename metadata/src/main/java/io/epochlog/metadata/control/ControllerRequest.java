@@ -185,4 +185,15 @@ public sealed interface ControllerRequest {
     @Since(4)
     record AlterQuotas(QuotaEntity entity, Map<String, String> values, List<String> removedKeys)
             implements ControllerRequest {}
+
+    /** Assigns each principal an index, and those of its producer IDs that have no owner. See {@link io.epochlog.metadata.ProducerIdOwners}. */
+    @WireTag(600)
+    @Since(4)
+    record BindProducerIds(Map<String, List<Long>> claimedIdsByPrincipal) implements ControllerRequest {}
+
+    /** Supplies the further listeners of an incarnation that registered below feature version 4, which cannot store them. */
+    @WireTag(601)
+    @Since(4)
+    record SetListeners(BrokerIncarnation broker, Map<String, Endpoint> listenerEndpoints)
+            implements ControllerRequest {}
 }
