@@ -20,6 +20,9 @@ import java.util.function.IntPredicate;
  * ISR becomes invalid, and the next election waits for every replica. Confined to the state thread.
  */
 final class RollbackGuard {
+    /** Five blocks. A broker takes one at each start, and a running producer can have an ID from a lost block. */
+    private static final long SKIPPED_PRODUCER_IDS_PER_BROKER = 20_000_000;
+
     private final BrokerReports reports;
     private final FailureDetector detector;
     private final LeaderElections elections;
@@ -44,6 +47,8 @@ final class RollbackGuard {
             records.add(new ControllerRecord.PutEvidence(brokerId, evidence.withDeclaredLost(false)));
         }
         records.add(new ControllerRecord.SetUnconfirmedBrokers(brokerIds));
+        records.add(new ControllerRecord.SetNextProducerId(
+                state.getNextProducerId() + SKIPPED_PRODUCER_IDS_PER_BROKER * brokerIds.size()));
         return records;
     }
 

@@ -19,10 +19,11 @@ import java.util.random.RandomGenerator;
 
 /**
  * Draws faults and repairs them after a random time. It stays inside the fault model of docs/guarantees.md: among the
- * brokers, and among the controllers, one disk at a time loses synced data. The exception is {@link #emptyTwoDisks}.
+ * brokers, and among the controllers, one disk at a time loses synced data. The exceptions are {@link #emptyTwoDisks} and
+ * {@link UndetectedRollbacks}.
  */
 final class FaultInjector {
-    /** Longer than a restart plus the wait that follows the second credible report. */
+    /** Longer than a restart and an election. */
     private static final int SURVIVOR_ISOLATION_MS = 4_000;
 
     private final SimulatedCluster cluster;
@@ -79,6 +80,14 @@ final class FaultInjector {
             emptyTwoDisks();
             initialSequenceMs = SURVIVOR_ISOLATION_MS;
             scheduleFault(initialSequenceMs, this::scheduleNextFault);
+        } else if (kinds.contains(FaultKind.UNDETECTED_ROLLBACKS)
+                // That damage could hit the only copy that the rollbacks leave of a batch.
+                && !kinds.contains(FaultKind.DAMAGE_ON_ALL_BROKERS)
+                && !kinds.contains(FaultKind.CONTROLLER_RESTORE)
+                && cluster.isHealthy()) {
+            new UndetectedRollbacks(cluster, restoreOperator, faultyBrokerId).start();
+            initialSequenceMs = UndetectedRollbacks.DURATION_MS;
+            scheduleFault(initialSequenceMs, this::scheduleNextFault);
         } else {
             scheduleNextFault();
         }
@@ -128,6 +137,10 @@ final class FaultInjector {
             case MASS_POWER_LOSS ->
                 pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), cluster.getControllerIds()))
                         .forEach(id -> simulation.getNode(id).losePower());
+            case MASS_KILL ->
+                pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), cluster.getControllerIds()))
+                        .forEach(id -> simulation.getNode(id).kill());
+            case UNDETECTED_ROLLBACKS -> node.reboot();
             case CRASH_AT_FILE_OPERATION -> node.getDisk().crashAfterOperations(random.nextInt(30));
             case PAUSE -> {
                 node.pause();
@@ -366,7 +379,8 @@ final class FaultInjector {
 
     private void restoreDisk(SimulatedNode node, SimulatedDisk.Snapshot snapshot) {
         cluster.getTimeline().recordEvent(null, "restoring the disk of node=" + node.getNodeId());
-        node.losePower();
+        this.<Runnable>pickElement(List.of(node::losePower, node::kill, node::moveToOtherHost))
+                .run();
         node.getDisk().restoreSnapshot(snapshot);
     }
 

@@ -6,6 +6,8 @@ enum FaultKind {
     POWER_LOSS,
     /** All nodes, or all brokers, or all controllers at once. */
     MASS_POWER_LOSS,
+    /** Like {@link #MASS_POWER_LOSS}, but the proof files survive. */
+    MASS_KILL,
     /** A crash at one of the next file operations, also during the recovery that follows. */
     CRASH_AT_FILE_OPERATION,
     PAUSE,
@@ -38,6 +40,8 @@ enum FaultKind {
     LOST_MANIFEST,
     EMPTIED_DISK,
     ROLLED_BACK_DISK,
+    /** Begins the run with {@link UndetectedRollbacks}. Later it reboots a host without a loss of unsynced writes. */
+    UNDETECTED_ROLLBACKS,
     BIT_FLIP,
     /** R14: a flipped bit on every broker at once, each in another batch. */
     DAMAGE_ON_ALL_BROKERS,

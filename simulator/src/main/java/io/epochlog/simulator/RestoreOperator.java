@@ -82,11 +82,15 @@ final class RestoreOperator {
         faultsEndMs = simulation.getNowMs();
     }
 
-    private void restoreControllers() {
+    /** Call just before the controllers are restored. */
+    void recordRestore() {
+        restored = true;
+        activationsBeforeRestore = cluster.getImage().getHistory().activations();
+    }
 
+    private void restoreControllers() {
         if (isRecoveryPossible() && !backups.isEmpty()) {
-            restored = true;
-            activationsBeforeRestore = cluster.getImage().getHistory().activations();
+            recordRestore();
             cluster.restoreControllers(
                     backups.get(random.nextInt(backups.size())),
                     random.nextBoolean() ? SimulatedDisk::restoreSnapshot : SimulatedDisk::restoreBlockSnapshot);
@@ -106,7 +110,7 @@ final class RestoreOperator {
     }
 
     /** Before the first members have persisted the metadata, no recovery is possible. */
-    private boolean isRecoveryPossible() {
+    boolean isRecoveryPossible() {
         BrokerQuorum quorum = cluster.getImage().getHistory().quorum();
         return !restored
                 && cluster.findActiveControllerId() >= 0

@@ -50,7 +50,16 @@ enum Mutation {
             })),
     R8_FIRST_REPORT_WINS(Patch.overrideResult("controller.RecoveryElections#handleReport -> isDecidable", true)),
     R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
-    R8_LOST_DISK_STAYS_CREDIBLE(Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false)),
+    R8_UNPROVEN_MEMBER_DECIDES(Patch.overrideResult("controller.Credibility#isProven -> isProvenSince", true)),
+    R8_PROOF_FILE_IS_NOT_COMPARED(Patch.overrideResult("storage.wal.WalProof#<init> -> equals", true)),
+    R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE(Patch.replaceCall(
+            "controller.Credibility#findFirstProvenIncarnation -> firstProvenIncarnation",
+            (code, _) -> code.pop().lconst_1())),
+    /** Each of the two rules alone keeps an emptied disk from deciding an election. */
+    R8_LOST_DISK_STAYS_CREDIBLE(
+            "logEndOffset=0 lacks",
+            Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false),
+            Patch.overrideResult("controller.Credibility#isProven -> isProvenSince", true)),
     R11_EXPIRY_WITHOUT_CONFIRMATION(Patch.redirectCall(
             "replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
     R11_AGE_BY_OWN_CLOCK(
@@ -67,6 +76,12 @@ enum Mutation {
             Patch.replaceCall(
                     "controller.BrokerSession#checkCompatibility -> getIndex",
                     (code, _) -> code.pop().loadConstant(Long.MAX_VALUE))),
+    R16_ROLLBACK_IS_NOT_MARKED(
+            Patch.overrideResult("raft.RollbackDetector#markOutbound -> isSupportProven", true),
+            Patch.overrideResult("raft.RollbackDetector#createOpeningOperation -> isSupportProven", true)),
+    R16_ISR_SURVIVES_A_ROLLBACK(Patch.replaceCall(
+            "controller.RollbackGuard#invalidateIfUnconfirmed -> invalidateIsr",
+            (code, _) -> code.pop2().pop())),
     R16_REPLY_BEFORE_BROKERS_PERSIST(
             Patch.overrideResult("controller.BarrierTracker#executeRequest -> needsBarrier", false)),
     R16_PRODUCER_IDS_WITHOUT_GENERATION(Patch.replaceCall(
