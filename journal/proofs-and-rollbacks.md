@@ -1,1 +1,81 @@
 # Proofs and rollbacks
+
+**Problem.** Five known losses of 0.3.3 had one cause: a disk that looked intact counted as evidence. Two credible reports and 2 s decided an
+election although both disks had dropped synced writes. A member on a block snapshot made a leader cut acknowledged records. Controllers on
+snapshots, or two old disks among five, revived ISR members. A forced election after a recovery ignored the only log with the last epoch.
+File times had been patched three times, and cannot see a block snapshot.
+
+**Decision.** Only a proof or an operator's declaration is evidence. `docs/controller.md` and `docs/metadata-recovery.md` have the rules, and
+`experiments/metadata-rollback` the models. This reverses the promise that two intact ISR disks elect a leader after a total outage.
+
+## The proof
+
+| Option | Result |
+|---|---|
+| A run ID and a sync count on disk and on tmpfs, as first modelled | Not built: it needs a new disk format. The WAL cursor already has the incarnation and a chained checksum, which also tells diverged copies apart |
+| The file names only its last process | Two starts while the controllers are down would be unproven. It keeps the last 30 |
+| Accept any matching file; let a proven restart follow an unproven one; acknowledge before the file is written; elect on two reports | Each loses records in the model |
+
+The write takes 1.8 to 2.7 µs (median; p99 6 to 19 µs) after a WAL write and sync of 157 to 181 µs, in three rounds of 20,000 on a loaded machine
+(`ProofCost.java`). At a commit interval of 8 ms that is 0.03% of a core, by extrapolation. A whole broker was not measured.
+
+The first proven member that reports leads at once. Waiting for a second would spread the leaderships better, but needs a timeout or blocks a
+sole survivor. Such an election removes no committed record, so it quarantines nothing.
+
+## Detecting a rollback of the metadata
+
+`RollbackDetectionModel` has one, three or five voters with unlimited disk faults. The design passed 200,000 seeds with 17,318 rollbacks, and wrote
+no marker in 1.7 million elections under crashes and rolling reboots.
+
+| Option | Result |
+|---|---|
+| The leader decides from what it knows of its peers | Fails at seed 125: a voter can know of an unproven peer that the candidate never hears |
+| The leader remembers the suspicion, and writes it after its first commit | Fails at seed 145: it crashes, and its opening entry wins a later election among proven voters |
+| Count proven peers without comparing their positions, or accept one | Fail at seeds 376 and 339 |
+| Every restart of all controllers counts | Not built: a crash of all processes would need `declare-lost` |
+| **Votes carry the suspicion, and the marker is the term's first entry** | Chosen |
+
+A stale file on a host that a controller left still matches its old disk (seed 179). Closing that needs peers to persist each other's run IDs.
+Brokers do not have this gap, because the controller compares the file with the last registration.
+
+## No new generation
+
+The first design began a generation at each possible rollback and invalidated every ISR. Both were dropped:
+
+- Epochs leave room for 126 generations, and each reboot of a single controller would use one. The generation is part of the Raft index, so it
+  cannot change in a running log. A second restore of the same snapshot would also choose the same number.
+- Invalidating every ISR takes partitions offline when only the controllers lose power while one broker is in maintenance.
+
+A process that has run throughout has seen any lost change that it took part in, so an ISR whose members all still run stays valid. A broker that saw
+lost metadata refuses the log, which covers lost epochs while its image exists. For a lost image, the election exceeds all reported epochs, and skips
+16,384 if a replica is declared lost. `RollbackElectionModel` passed 1,000,000 seeds with exact images, and as many with lost ones. Without the higher epoch it
+fails at seed 26,374, and without the skip at 327,442. My first version of it detected neither, because its schedules made 0.6 commits each; they now make 4.6.
+
+The skipped epochs and producer IDs are margins, not proofs. A disk of the abandoned history that is restored later, without its image, still wins an
+election (seed 145,617); a generation would prevent that, so `cluster recover` remains the way to restore controllers.
+
+## A forced election after a recovery
+
+It now waits for every replica or its declared loss. I also built a cut at the leader's high watermark for the case that a replica is declared
+lost, and removed it, because five tests lost acknowledged records. Compare:
+
+1. A, B and C acknowledge offsets 4 to 13. A's disk still has the high watermark 4, which is written with the next append. B, C and the controllers are destroyed.
+2. A appends 4 to 13 and fails. C leads, and acknowledges other records at 4 to 6 with B. B, C and the controllers are destroyed.
+
+A has the same disk and receives the same messages in both. The first must keep its tail (P1), and applies to the last batch of every
+partition. So the second serves unacknowledged records at offsets whose every holder was declared lost.
+
+## What stays
+
+- `RestoreMarker` protects clusters below feature version 4. Afterwards it still stops controllers on copied files before they undo an operator's change,
+  such as a reassignment to other brokers, which no report of the recorded replicas reveals.
+- `UnconfirmedBrokers` acts only below feature version 4, whose log can hold neither a marker nor an invalid member.
+- Credibility remains as evidence of a loss: if every member is known to have lost data, only a forced election leaves an offset gap.
+
+Deleted: the 2 s rule and its setting, `RestoreIncarnationMarker`, and the cut on the answers of all other replicas.
+
+## Costs
+
+- After a site's power loss, a dead broker's partitions wait for one command.
+- A damaged uncommitted batch without a second copy needs an operator after a power loss. The simulator first met that at seed 447.
+- The mutation that keeps an emptied disk credible went undetected in 1,000 seeds, since that disk is unproven too. It now breaks both rules.
