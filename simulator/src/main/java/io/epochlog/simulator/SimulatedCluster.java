@@ -14,7 +14,9 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.storage.recovery.IdentityFiles;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
@@ -50,6 +52,10 @@ public final class SimulatedCluster {
     private final Map<Integer, SimulatedBroker> brokers = new TreeMap<>();
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
     private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
+
+    /** For each broker, the bits flipped in its second identity file since its last successful start. */
+    private final Map<Integer, Integer> identityFlipCounts = new TreeMap<>();
+
     private boolean recovering;
     private boolean initialized;
 
@@ -155,11 +161,27 @@ public final class SimulatedCluster {
                             nodeId,
                             new SimulatedBroker(
                                     runtime, BrokerNode.start(runtime, settings.createBrokerSettings(nodeId))));
+                    identityFlipCounts.remove(nodeId);
                     varyBatchingDelay(runtime);
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            } catch (OperatorException refusal) {
+                handleRefusedStart(machine, refusal);
             }
+        });
+    }
+
+    /** A broker may refuse to start only if faults hit every copy of its identity. The operator then empties its disk. */
+    private void handleRefusedStart(SimulatedNode machine, OperatorException refusal) {
+        if (identityFlipCounts.getOrDefault(machine.getNodeId(), 0) < 2
+                || !String.valueOf(refusal.getMessage()).startsWith("cannot identify the data directory")) {
+            throw refusal;
+        }
+        simulation.scheduleMs(0, () -> {
+            machine.losePower();
+            machine.getDisk().wipe();
+            startNode(machine.getNodeId());
         });
     }
 
@@ -228,6 +250,9 @@ public final class SimulatedCluster {
     public void flipBit(int nodeId) {
         simulation.getNode(nodeId).getDisk().flipRandomBit("").ifPresent(path -> {
             timeline.recordEvent(null, "flipped a bit of " + path);
+            if (path.equals(IdentityFiles.COPY_PATH)) {
+                identityFlipCounts.merge(nodeId, 1, Integer::sum);
+            }
         });
     }
 
