@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -421,7 +422,7 @@ public final class Session implements ClientSession {
                 registry.getFloodControl().recordLatency(nowMs - exchange.getStartMs(), nowMs);
             }
         } else if (!exchange.isFetch() && exchange.getResponse() != null) {
-            chargeLoad(exchange.getResponse().getMaxSizeBytes());
+            chargeLoad(exchange, exchange.getResponse().getMaxSizeBytes());
         }
         urgentResponseCount += exchange.isDelayable() ? 0 : 1;
         enqueueIfDue();
@@ -531,7 +532,7 @@ public final class Session implements ClientSession {
 
     private void appendExchange(Exchange exchange) {
         addUnansweredBytes(exchange.getSizeBytes());
-        chargeLoad(FloodThrottle.computeCostBytes(exchange));
+        chargeLoad(exchange, FloodThrottle.computeCostBytes(exchange));
         if (!exchange.isFetch() && startedCount > 0) {
             // After a failover, a consumer's Metadata or OffsetForLeaderEpoch must not wait out its own long poll.
             Objects.requireNonNull(oldestExchange).endLongPoll();
@@ -547,8 +548,9 @@ public final class Session implements ClientSession {
         unansweredCount++;
     }
 
-    private void chargeLoad(long costBytes) {
-        if (costBytes == 0) {
+    private void chargeLoad(Exchange exchange, long costBytes) {
+        // After elections librdkafka queues many Metadata requests, and a pause would hold its Fetch behind them.
+        if (costBytes == 0 || (exchange.hasApiKey(ApiKeys.METADATA) && consumerState.getFetchState() != null)) {
             return;
         }
         if (floodThrottle == null) {

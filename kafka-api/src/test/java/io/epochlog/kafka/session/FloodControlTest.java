@@ -13,6 +13,7 @@ import io.epochlog.storage.StorageSettings;
 import io.epochlog.testkit.InMemoryMetrics;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,15 @@ class FloodControlTest {
         cluster.setSaturated(1, false);
         countRequests(4_000, sendRequest);
         assertThat(countRequests(1_000, sendRequest)).isEqualTo(1_000);
+    }
+
+    @Test
+    void metadataRequestsDoNotPauseConnectionThatFetches() {
+        heavy.fetchPartition(topic, new FetchPartition().setPartitionMaxBytes(1 << 20));
+        cluster.setSaturated(1, true);
+
+        assertThat(countRequests(1_500, () -> heavy.sendRequest(new MetadataRequestData())))
+                .isEqualTo(1_500);
     }
 
     @Test
