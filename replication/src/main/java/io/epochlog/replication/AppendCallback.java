@@ -1,6 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.storage.TimestampEvidence;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the components of an {@link AppendResult}, so that a caller that reuses its callback causes no allocation. */
 public interface AppendCallback {
@@ -9,6 +10,11 @@ public interface AppendCallback {
     /** Returns the timeout that the Produce request states, or 0 for a batch without a request. */
     default int getRequestTimeoutMs() {
         return 0;
+    }
+
+    /** Returns null for a batch that the broker has built itself. */
+    default @Nullable RecordSummary getRecordSummary() {
+        return null;
     }
 
     default TimestampEvidence getTimestampEvidence() {

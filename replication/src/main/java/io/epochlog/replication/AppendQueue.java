@@ -79,7 +79,9 @@ final class AppendQueue {
                 && !loadingProducer
                 && comparisons.isEmpty()
                 && !leaderSet.hasBackloggedQueues();
-        if (!nothingWaits || !leader.isAcceptingAppends() || !policy.isPlainAppend(batch, checkSequence(batch))) {
+        if (!nothingWaits
+                || !leader.isAcceptingAppends()
+                || !policy.isPlainAppend(batch, callback, checkSequence(batch))) {
             return false;
         }
         long nowMs = context.clock().getActiveMs();

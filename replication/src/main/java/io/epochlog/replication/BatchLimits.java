@@ -5,7 +5,6 @@ import io.epochlog.metadata.TopicConfig;
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,6 @@ record BatchLimits(
 
     /** Shared by most leaders, so that it stays in the CPU cache. */
     private static final BatchLimits DEFAULTS = new BatchLimits(TopicConfig.DEFAULTS);
-
-    private static final long NO_TIMESTAMP = -1;
 
     private BatchLimits(TopicConfig config) {
         this(
@@ -47,40 +44,22 @@ record BatchLimits(
     }
 
     @Nullable
-    Status findViolation(ByteBuffer batch, long nowMs) {
+    Status findViolation(ByteBuffer batch, @Nullable RecordSummary records, long nowMs) {
         if (batch.remaining() > maxBatchBytes) {
             return Status.TOO_LARGE;
         }
         if (BatchHeader.getMaxTimestampMs(batch, batch.position()) > getMaxTimestampMs(nowMs)) {
             return Status.TIMESTAMP_AHEAD;
         }
-        return !requiresKeys
-                        && maxTimestampBehindMs == Long.MAX_VALUE
-                        && maxDecompressedRecordBytes >= DEFAULTS.maxDecompressedRecordBytes
-                ? null
-                : findRecordViolation(batch.slice(), nowMs);
-    }
-
-    /** The header shows none of these violations, so a topic with such a rule pays for decoding its records a second time. */
-    private @Nullable Status findRecordViolation(ByteBuffer batch, long nowMs) {
-        try (RecordCursor cursor = new RecordCursor(batch)) {
-            while (cursor.hasRemaining()) {
-                cursor.beginRecord();
-                if (cursor.getTimestampMs() != NO_TIMESTAMP && cursor.getTimestampMs() < nowMs - maxTimestampBehindMs) {
-                    return Status.TIMESTAMP_BEHIND;
-                }
-                if (cursor.getContentBytes() > maxDecompressedRecordBytes && RecordCursor.isCompressed(batch)) {
-                    return Status.RECORD_TOO_LARGE;
-                }
-                if (requiresKeys && !cursor.skipNullableField()) {
-                    return Status.MISSING_KEY;
-                }
-                cursor.skipContent();
-            }
+        if (records == null) {
             return null;
-        } catch (RecordFormatException _) {
-            // The batch has passed validation, so only a limit of the decoder remains as the cause.
+        }
+        if (maxTimestampBehindMs != Long.MAX_VALUE && records.getMinTimestampMs() < nowMs - maxTimestampBehindMs) {
+            return Status.TIMESTAMP_BEHIND;
+        }
+        if (records.getMaxContentBytes() > maxDecompressedRecordBytes && RecordCursor.isCompressed(batch)) {
             return Status.RECORD_TOO_LARGE;
         }
+        return requiresKeys && records.hasKeylessRecord() ? Status.MISSING_KEY : null;
     }
 }

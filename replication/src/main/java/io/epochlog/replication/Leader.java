@@ -338,8 +338,8 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
         return throttledBrokerIds.contains(brokerId) && hasEnoughReplicas();
     }
 
-    AppendResult.@Nullable Status findLimitViolation(ByteBuffer batch) {
-        return limits.findViolation(batch, context.getAppendTimeMs());
+    AppendResult.@Nullable Status findLimitViolation(ByteBuffer batch, AppendCallback callback) {
+        return limits.findViolation(batch, callback.getRecordSummary(), context.getAppendTimeMs());
     }
 
     /** Consumer groups write into the disk's reserve, so that they can resume and commit while records are refused. */

@@ -62,11 +62,11 @@ final class SequencePolicy {
     }
 
     /** Returns whether {@link #decideBatch} would append the batch and note nothing: its producer had no recent error. */
-    boolean isPlainAppend(ByteBuffer batch, SequenceCheck check) {
+    boolean isPlainAppend(ByteBuffer batch, AppendCallback callback, SequenceCheck check) {
         return followsKnownBatches(check)
                 && !startsHigherEpoch(batch)
                 && findState(batch) == null
-                && leader.findLimitViolation(batch) == null;
+                && leader.findLimitViolation(batch, callback) == null;
     }
 
     Decision decideBatch(WaitingBatch waiting, SequenceCheck check) {
@@ -87,7 +87,7 @@ final class SequencePolicy {
                 Attempt attempt = beginAttempt(waiting);
                 return attempt.repeated() ? decideNewRecords(attempt, check) : requestRetry(attempt);
             }
-            Status violation = leader.findLimitViolation(waiting.bytes());
+            Status violation = leader.findLimitViolation(waiting.bytes(), waiting.callback());
             if (violation == null) {
                 recordArrival(waiting);
                 if (knownState != null) {
@@ -171,7 +171,8 @@ final class SequencePolicy {
                 // A response has one base offset, so the remainder must directly follow the stored records.
                 Status violation = !prefix.needsOffset()
                                 || prefix.endOffset() == leader.getLog().getLogEndOffset()
-                        ? leader.findLimitViolation(prefix.remainder())
+                        ? leader.findLimitViolation(
+                                prefix.remainder(), attempt.waiting().callback())
                         : Status.CONFLICT;
                 yield violation == null ? new Decision.AppendRemainder(prefix) : failBatch(attempt, violation);
             }
@@ -203,7 +204,7 @@ final class SequencePolicy {
             // The transaction could otherwise commit without the missing batch. After this error, clients abort it.
             return failBatch(attempt, Status.CONFLICT);
         }
-        Status violation = leader.findLimitViolation(bytes);
+        Status violation = leader.findLimitViolation(bytes, attempt.waiting().callback());
         if (violation != null) {
             return failBatch(attempt, violation);
         }

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.produce;
 
+import io.epochlog.replication.RecordSummary;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
@@ -28,6 +29,7 @@ final class BatchValidator {
     private final int maxDecompressedBytes;
     private final RecordCursor cursor;
     private final CRC32C crc = new CRC32C();
+    private final RecordSummary records = new RecordSummary();
     private long requestDecompressedBytes;
     private boolean limitExceeded;
 
@@ -60,6 +62,11 @@ final class BatchValidator {
             batch.putLong(batch.position() + MAX_TIMESTAMP_POSITION, maxTimestampMs);
             batch.putInt(batch.position() + DefaultRecordBatch.CRC_OFFSET, computeCrc(batch));
         }
+    }
+
+    /** Describes the last validated batch. */
+    RecordSummary getRecordSummary() {
+        return records;
     }
 
     private void checkFraming(ByteBuffer batch) throws InvalidBatchException {
@@ -142,13 +149,15 @@ final class BatchValidator {
     /** Requires exactly {@code recordCount} records with consecutive offset deltas. Returns their largest timestamp. */
     private long scanRecords(int recordCount) throws RecordFormatException {
         long maxTimestampMs = Long.MIN_VALUE;
+        records.clearRecords();
         for (int index = 0; index < recordCount; index++) {
             cursor.beginRecord();
             if (cursor.getOffsetDelta() != index) {
                 throw new RecordFormatException(
                         "the record at index=" + index + " has offsetDelta=" + cursor.getOffsetDelta());
             }
-            cursor.validateContent();
+            int contentBytes = cursor.getContentBytes();
+            records.addRecord(cursor.validateContent(), cursor.getTimestampMs(), contentBytes);
             maxTimestampMs = Math.max(maxTimestampMs, cursor.getTimestampMs());
         }
         if (cursor.hasRemaining()) {

@@ -34,6 +34,7 @@ public final class ProduceHandler implements InPlaceHandler {
     private final ProducerIdOwnership ownership;
     private final Metrics.Counter batchCounter;
     private final ProduceRequestReader stateReader = new ProduceRequestReader();
+    private final RecordSummaries stateSummaries = new RecordSummaries();
     private final BatchValidator stateValidator;
     private final BatchValidator workerValidator;
     private final ValidationQueue validationQueue;
@@ -65,16 +66,17 @@ public final class ProduceHandler implements InPlaceHandler {
         if (validator == null) {
             validator = createInlineValidator();
         }
-        Map<Integer, ApiError> errorsByBatchIndex = validateBatches(reader, validator);
+        RecordSummaries summaries = new RecordSummaries();
+        Map<Integer, ApiError> errorsByBatchIndex = validateBatches(reader, validator, summaries);
         boolean limitExceeded = validator.isLimitExceeded();
         idleValidators.add(validator);
         if (!limitExceeded) {
-            return exchange -> startDecodedOperation(exchange, body, errorsByBatchIndex);
+            return exchange -> startDecodedOperation(exchange, body, errorsByBatchIndex, summaries);
         }
         reader.rewindTopics();
         return exchange -> validationQueue.submitValidation(exchange.getSession(), () -> {
-            Map<Integer, ApiError> errors = validateBatches(reader, workerValidator);
-            return () -> startDecodedOperation(exchange, body, errors);
+            Map<Integer, ApiError> errors = validateBatches(reader, workerValidator, summaries);
+            return () -> startDecodedOperation(exchange, body, errors, summaries);
         });
     }
 
@@ -85,12 +87,12 @@ public final class ProduceHandler implements InPlaceHandler {
 
     @Override
     public boolean validateRequest() {
-        return validateBatches(stateReader, stateValidator).isEmpty();
+        return validateBatches(stateReader, stateValidator, stateSummaries).isEmpty();
     }
 
     @Override
     public void startRequest(Exchange exchange) {
-        startOperation(exchange, Map.of());
+        startOperation(exchange, Map.of(), stateSummaries);
     }
 
     private BatchValidator createInlineValidator() {
@@ -98,22 +100,25 @@ public final class ProduceHandler implements InPlaceHandler {
                 Math.min(MAX_INLINE_DECOMPRESSED_BYTES, context.settings().maxDecompressedBytes()));
     }
 
-    private void startDecodedOperation(Exchange exchange, ByteBuffer body, Map<Integer, ApiError> errorsByBatchIndex) {
+    private void startDecodedOperation(
+            Exchange exchange, ByteBuffer body, Map<Integer, ApiError> errorsByBatchIndex, RecordSummaries summaries) {
         stateReader.openRequest(body, exchange.getVersion());
-        startOperation(exchange, errorsByBatchIndex);
+        startOperation(exchange, errorsByBatchIndex, summaries);
     }
 
-    private void startOperation(Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex) {
+    private void startOperation(
+            Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex, RecordSummaries summaries) {
         ProduceOperation operation = (ProduceOperation) exchange.getReusableFrame();
         if (operation == null) {
             operation = new ProduceOperation(context, topics, retryOrder, ownership, writer, exchange);
             exchange.setReusableFrame(operation);
         }
-        batchCounter.add(operation.appendBatches(stateReader, errorsByBatchIndex));
+        batchCounter.add(operation.appendBatches(stateReader, errorsByBatchIndex, summaries));
     }
 
     /** Returns the errors by the batch's index within the request. */
-    private static Map<Integer, ApiError> validateBatches(ProduceRequestReader reader, BatchValidator validator) {
+    private static Map<Integer, ApiError> validateBatches(
+            ProduceRequestReader reader, BatchValidator validator, RecordSummaries summaries) {
         ApiError requestError = findRequestError(reader);
         Map<Integer, ApiError> errors = null;
         validator.beginRequest();
@@ -123,6 +128,8 @@ public final class ProduceHandler implements InPlaceHandler {
                 if (error != null) {
                     errors = errors == null ? new HashMap<>() : errors;
                     errors.put(batchIndex, error);
+                } else {
+                    summaries.getOrCreateSummary(batchIndex).copyFrom(validator.getRecordSummary());
                 }
             }
         }

@@ -16,6 +16,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendCallback;
 import io.epochlog.replication.AppendResult;
 import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.RecordSummary;
 import io.epochlog.replication.transaction.TransactionalBatch;
 import io.epochlog.runtime.StageSampler;
 import io.epochlog.storage.BatchHeader;
@@ -82,7 +83,8 @@ final class ProduceOperation implements ResponseFrame {
     }
 
     /** Passes each batch without a validation error to its leader. Returns the number of batches. */
-    int appendBatches(ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex) {
+    int appendBatches(
+            ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex, RecordSummaries summaries) {
         sampled = appendSampler.selectEvent();
         long startNanos = sampled ? context.getLoop().getMonotonicNanos() : 0;
         batchCount = 0;
@@ -99,7 +101,8 @@ final class ProduceOperation implements ResponseFrame {
                 if (appends.size() == batchCount) {
                     appends.add(new BatchAppend());
                 }
-                BatchAppend append = appends.get(batchCount++);
+                BatchAppend append = appends.get(batchCount);
+                append.records.copyFrom(summaries.getOrCreateSummary(batchCount++));
                 append.resetResult(topicKey, request.getPartitionIndex());
                 append.submitBatch(entry, request.selectBatch(), validationError);
             }
@@ -164,6 +167,7 @@ final class ProduceOperation implements ResponseFrame {
 
     /** One batch of the request, with the header fields that a log line about it needs. */
     private final class BatchAppend extends ProduceResult implements AppendCallback {
+        private final RecordSummary records = new RecordSummary();
         private @Nullable Topic topic;
         private @Nullable PartitionLeader leader;
         private int sizeBytes;
@@ -241,6 +245,11 @@ final class ProduceOperation implements ResponseFrame {
         @Override
         public TimestampEvidence getTimestampEvidence() {
             return exchange.getSession().getLibrary().getRetryTimestamps().getEvidence();
+        }
+
+        @Override
+        public RecordSummary getRecordSummary() {
+            return records;
         }
 
         @Override

@@ -7,12 +7,18 @@ import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
+import io.epochlog.replication.AppendResult;
 import io.epochlog.storage.StorageSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests whose batches expand too far to be validated on the thread that read them. */
 class SlowValidationTest {
@@ -33,6 +39,33 @@ class SlowValidationTest {
             assertThat(producer.receiveProduceResult().baseOffset()).isEqualTo(offset);
         }
         assertThat(producer.inPlaceCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 8 << 20})
+    void compactedTopicTakesKeysFromTheValidation(int valueBytes) {
+        Topic compacted = cluster.createTopic("table", 1, Map.of("cleanup.policy", "compact"));
+        assertThat(producer.produceBatch(compacted, 0, createBatch(0, valueBytes))
+                        .errorCode())
+                .isEqualTo(Errors.INVALID_RECORD.code());
+        MemoryRecords keyed = MemoryRecords.withIdempotentRecords(
+                Compression.zstd().build(),
+                Requests.PRODUCER_ID,
+                (short) 0,
+                0,
+                new SimpleRecord(1_000L, new byte[1], new byte[valueBytes]));
+        assertThat(producer.produceBatch(compacted, 0, keyed).baseOffset()).isZero();
+    }
+
+    /** A leader that decoded the batch would find its record without a key. */
+    @Test
+    void leaderDoesNotDecodeRecordsOfCompactedTopic() {
+        Topic compacted = cluster.createTopic("table", 1, Map.of("cleanup.policy", "compact"));
+        List<AppendResult.Status> statuses = new ArrayList<>();
+        cluster.findLeader(compacted, 0, 1)
+                .appendInPlace(createBatch(0, 8 << 20).buffer(), 1, (status, _, _) -> statuses.add(status));
+        cluster.simulation.runForMs(1_000);
+        assertThat(statuses).containsExactly(AppendResult.Status.COMMITTED);
     }
 
     @Test
