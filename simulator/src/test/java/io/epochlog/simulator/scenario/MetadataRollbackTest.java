@@ -7,12 +7,15 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.ControllerLayout;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,49 @@ final class MetadataRollbackTest {
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
         startNodes(List.of(A));
         assertThat(scenario.cluster.findInactiveReason()).contains("does not descend from that of brokerId=0");
+    }
+
+    /** R8: the first host's file still matches the snapshot, but another process has registered since. */
+    @Test
+    void proofOfAHostThatTheDiskHasLeftIsRefused() {
+        List.of(A, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.getNode(B).moveToOtherHost();
+        SimulatedDisk.Snapshot snapshot = scenario.getNode(B).getDisk().captureSnapshot();
+        long incarnation = scenario.getImage().findBroker(B).identity().incarnation();
+        scenario.cluster.startNode(B);
+        scenario.waitUntil(() -> scenario.getImage().findBroker(B).identity().incarnation() > incarnation);
+
+        scenario.getNode(B).moveToOtherHost();
+        scenario.getNode(B).getDisk().restoreBlockSnapshot(snapshot);
+        startNodes(List.of(B));
+
+        assertThat(scenario.getBroker(B).node().getStore().getDiskReport().provenProcessIds())
+                .hasSize(2);
+        assertThat(scenario.cluster.getCount("controller_disk_losses_total")).isZero();
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+    }
+
+    @Test
+    void producerIdsOfALostBlockAreNotAllocatedAgain() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = new TreeMap<>();
+        scenario.cluster
+                .listNodeIds()
+                .forEach(nodeId ->
+                        snapshots.put(nodeId, scenario.getNode(nodeId).getDisk().captureSnapshot()));
+        long lostProducerId = allocateProducerId();
+
+        stopNodes(scenario.cluster.listNodeIds(), SimulatedNode::kill);
+        snapshots.forEach(
+                (nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
+        startNodes(scenario.cluster.listNodeIds());
+
+        assertThat(allocateProducerId()).isGreaterThan(lostProducerId);
+    }
+
+    private long allocateProducerId() {
+        return ((ControllerReply.ProducerIdBlock)
+                        scenario.callController(A, new ControllerRequest.AllocateProducerIds()))
+                .firstProducerId();
     }
 
     private void shrinkIsr() {
