@@ -94,7 +94,7 @@ final class ResponseFlattener {
         if (name.endsWith("error_code")) {
             return Errors.forCode((Short) value).name();
         }
-        if (name.matches("(leader_)?epoch") && value instanceof Integer epoch && epoch >= 0) {
+        if (name.matches("(committed_)?(leader_)?epoch") && value instanceof Integer epoch && epoch >= 0) {
             return "first+" + (epoch - firstEpoch);
         }
         String text = formatValue(value);
