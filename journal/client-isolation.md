@@ -71,3 +71,6 @@ The old code had 582/465, 163/120 and 73/222, with 524, 4,050 and 112 ms.
   compilers took 20 to 58% of the core, and 240 to 550 connections waited in the response queue. That neither confirms nor excludes `ColdReader`.
 - *At the first checkpoint* a broker was marked slow in one of six runs at the main rate, 25 to 35 s into the warm-up and before any heavy
   client ran. The p99 was 4.1 s for 10 s. `storage.writer.threads=1` is still untested.
+- *After repeated elections* on three saturated cores, 24 librdkafka consumers resumed within 1.3 and 2.8 s on 0.3.3, but within 3.5 to 38 s with flood
+  control, which paused connections hundreds of times. Exempting only their Metadata requests gave 4.7 and 11.6 s. A connection that fetches is now
+  charged only for Produce. The load of the machine varied between these runs, so they do not prove that the pauses were the whole cause.

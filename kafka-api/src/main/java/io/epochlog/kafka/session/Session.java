@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -549,8 +548,8 @@ public final class Session implements ClientSession {
     }
 
     private void chargeLoad(Exchange exchange, long costBytes) {
-        // After elections librdkafka queues many Metadata requests, and a pause would hold its Fetch behind them.
-        if (costBytes == 0 || (exchange.hasApiKey(ApiKeys.METADATA) && consumerState.getFetchState() != null)) {
+        // After elections librdkafka queues many lookups, and a pause would hold its Fetch behind them.
+        if (costBytes == 0 || (!exchange.isProduce() && consumerState.getFetchState() != null)) {
             return;
         }
         if (floodThrottle == null) {
