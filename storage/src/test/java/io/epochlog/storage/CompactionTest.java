@@ -3,6 +3,7 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -273,6 +274,20 @@ final class CompactionTest {
         log.expireTombstones();
 
         assertThat(log.readRecords()).containsExactly("2:b=1");
+    }
+
+    @Test
+    void passIsRepeatedIfTheManifestIsOlderThanTheWal() {
+        log.commitRecords("a=1", "a", "b=1");
+        fixture.forceCheckpoint();
+        SimulatedDisk.Snapshot beforePass = fixture.disk.captureSnapshot();
+        log.compactLog();
+        SimulatedDisk.Snapshot afterPass = fixture.disk.captureSnapshot();
+        fixture.node.losePower();
+        fixture.disk.restoreSnapshot(beforePass.replaceFiles(afterPass, path -> path.endsWith(".wal")));
+        fixture.openStore();
+        log.awaitPasses();
+        assertThat(log.readRecords()).containsExactly("1:a", "2:b=1");
     }
 
     @Test

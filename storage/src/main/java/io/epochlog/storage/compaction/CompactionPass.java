@@ -253,6 +253,8 @@ final class CompactionPass {
                         .withCleanedOffset(Math.max(state.cleanedOffset(), endOffset))
                         .withPurgedOffset(
                                 Math.min(state.horizon(), log.getCompaction().horizon())));
+        // A restart takes the progress only from a checkpoint. Losing it would restart delete.retention.ms.
+        journal.getCheckpointer().requestCleanup();
         listener.handlePassEnd(true);
     }
 

@@ -53,7 +53,6 @@ public final class StoreLoader implements WalFrames.EntryHandler {
     private final WalReader walReader;
     private final WalCursor walEnd;
     private final boolean unattributedDamage;
-    private final boolean manifestLost;
 
     public StoreLoader(Disk disk, DirectoryIdentity identity, StorageSettings settings) throws IOException {
         this.disk = disk;
@@ -63,7 +62,6 @@ public final class StoreLoader implements WalFrames.EntryHandler {
                 storedCheckpoint != null
                         ? storedCheckpoint
                         : Checkpoint.createEmpty(manifest.hasManifest() ? FeatureVersion.V2 : FeatureVersion.V1));
-        manifestLost = storedCheckpoint == null;
         state = new StoreState(checkpoint);
         List.copyOf(repairedPartitions).forEach(this::recordRepair);
         cache = new TailCache(disk, settings, checkpoint.walCursor().address());
@@ -172,11 +170,13 @@ public final class StoreLoader implements WalFrames.EntryHandler {
 
     @Override
     public void handleEntry(WalEntry entry) {
-        state.applyEntry(
-                manifestLost && entry instanceof WalEntry.SetCompaction change ? omitLostPasses(change) : entry);
+        state.applyEntry(entry instanceof WalEntry.SetCompaction change ? omitLostPasses(change) : entry);
     }
 
-    /** The results of passes were in the lost checkpoints. Only the progress that an empty log adopts describes the WAL's batches. */
+    /**
+     * The result of a pass is in a checkpoint, which a damaged manifest or a copy of a running broker's files can lack. Such a pass
+     * is repeated. Only the progress that an empty log adopts describes the WAL's batches.
+     */
     private WalEntry omitLostPasses(WalEntry.SetCompaction change) {
         LogState log = state.getLogForUpdate(change.partitionId());
         return log.getLogEndOffset() == log.getLogStartOffset()
