@@ -239,15 +239,7 @@ final class CoordinatorFixture {
     <T extends ApiMessage> void send(ApiMessage request, int requestVersion, Consumer<T> callback) {
         ApiKeys api = ApiKeys.forId(request.apiKey());
         short version = (short) requestVersion;
-        RequestContext context = new RequestContext(
-                new RequestHeader(api, version, "client", 0),
-                "connection",
-                InetAddress.getLoopbackAddress(),
-                KafkaPrincipal.ANONYMOUS,
-                new ListenerName(BrokerProfile.DEFAULT_LISTENER),
-                SecurityProtocol.PLAINTEXT,
-                ClientInformation.EMPTY,
-                false);
+        RequestContext context = createContext(api, version);
         ApiMessage decodedRequest = copyMessage(request, api.messageType.newRequest(), version);
         TopicFilter filter = request instanceof ConsumerGroupHeartbeatRequestData heartbeat
                 ? filtersByMemberId.getOrDefault(heartbeat.memberId(), TopicFilter.ALLOW_ALL)
@@ -269,6 +261,16 @@ final class CoordinatorFixture {
 
     <T extends ApiMessage> T call(ApiMessage request, int version) {
         return awaitResponse(this.<T>send(request, version));
+    }
+
+    ApiMessage callTransactionApi(ApiMessage request, int version) {
+        TransactionConnection connection = new TransactionConnection(
+                createContext(ApiKeys.forId(request.apiKey()), (short) version), new CompletableFuture<>());
+        runtime.loop()
+                .execute(() -> coordinator
+                        .getTransactionService()
+                        .handleRequest(request, PartialFakes.adaptTo(TransactionService.Client.class, connection)));
+        return awaitResponse(connection.response());
     }
 
     <T> T awaitResponse(CompletableFuture<T> response) {
@@ -362,6 +364,18 @@ final class CoordinatorFixture {
                 settings,
                 PartialFakes.adaptTo(ControllerChannel.class, this),
                 PartialFakes.adaptTo(LocalReplicas.class, this));
+    }
+
+    private static RequestContext createContext(ApiKeys api, short version) {
+        return new RequestContext(
+                new RequestHeader(api, version, "client", 0),
+                "connection",
+                InetAddress.getLoopbackAddress(),
+                KafkaPrincipal.ANONYMOUS,
+                new ListenerName(BrokerProfile.DEFAULT_LISTENER),
+                SecurityProtocol.PLAINTEXT,
+                ClientInformation.EMPTY,
+                false);
     }
 
     private static ApiMessage copyMessage(ApiMessage source, ApiMessage target, short version) {

@@ -2,6 +2,8 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -9,10 +11,15 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
@@ -152,10 +159,7 @@ class ProtocolUpgradeTest {
 
     @Test
     void acceptsCommitWithMemberEpochOnlyUntilMigrationToClassicEnds() {
-        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5), first);
-        SimulatedGroup.Member consumer = consumers.addMember(TOPICS);
-        fixture.simulation.runForMs(1_000);
-        consumer.leaveGroup(-1);
+        startMigrationToClassic();
         OffsetClient client = new OffsetClient(fixture, first.groupId, "events", Uuid.ZERO_UUID);
         OffsetCommitRequestData commit =
                 client.createCommit(1, 0).setMemberId(first.memberId).setGenerationIdOrMemberEpoch(first.generationId);
@@ -165,6 +169,32 @@ class ProtocolUpgradeTest {
         var _ = second.sendJoin();
         fixture.simulation.runForMs(100);
         assertThat(fixture.awaitResponse(client.sendCommit(commit, 9))).isEqualTo(Errors.ILLEGAL_GENERATION);
+    }
+
+    @Test
+    void acceptsTransactionalCommitWithMemberEpochOnlyUntilMigrationToClassicEnds() {
+        fixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        var producer = (InitProducerIdResponseData) fixture.callTransactionApi(
+                new InitProducerIdRequestData().setTransactionalId("writer").setTransactionTimeoutMs(60_000), 5);
+        startMigrationToClassic();
+        int memberEpoch = first.generationId;
+
+        assertThat(commitInTransaction(producer, memberEpoch, 1)).isEqualTo(Errors.NONE);
+        fixture.awaitResponse(first.joinAndSync());
+        var _ = second.sendJoin();
+        fixture.simulation.runForMs(100);
+        assertThat(commitInTransaction(producer, memberEpoch, 2)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+        fixture.callTransactionApi(
+                new EndTxnRequestData()
+                        .setTransactionalId("writer")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setCommitted(true),
+                5);
+        fixture.simulation.runForMs(1_000);
+        assertThat(new OffsetClient(fixture, first.groupId, "events", Uuid.ZERO_UUID).fetchOffsets())
+                .containsExactly(1L);
     }
 
     @Test
@@ -190,6 +220,31 @@ class ProtocolUpgradeTest {
         assertThat(fixture.listGroups()).extracting(ListedGroup::groupType).containsExactly("classic");
         assertThat(first.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
         assertThat(fixture.awaitResponse(first.sendJoin()).members()).hasSize(1);
+    }
+
+    private void startMigrationToClassic() {
+        formGroup(_ -> List.of(0, 1, 2, 3, 4, 5), first);
+        SimulatedGroup.Member consumer = consumers.addMember(TOPICS);
+        fixture.simulation.runForMs(1_000);
+        consumer.leaveGroup(-1);
+    }
+
+    private Errors commitInTransaction(InitProducerIdResponseData producer, int memberEpoch, long offset) {
+        var partition = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition().setCommittedOffset(offset);
+        var response = (TxnOffsetCommitResponseData) fixture.callTransactionApi(
+                new TxnOffsetCommitRequestData()
+                        .setTransactionalId("writer")
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setGroupId(first.groupId)
+                        .setMemberId(first.memberId)
+                        .setGenerationIdOrMemberEpoch(memberEpoch)
+                        .setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                                .setName("events")
+                                .setPartitions(List.of(partition)))),
+                5);
+        return Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
     }
 
     private void formGroup(Function<String, List<Integer>> assignor, ClassicMember... members) {
