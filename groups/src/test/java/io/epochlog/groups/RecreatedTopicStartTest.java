@@ -1,0 +1,165 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.groups.KnownGroupIssuesTest.PromiseViolation;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.TopicConfig;
+import java.util.List;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * R12: a group that has read nothing of a recreated topic resumes at its log start offset. With a lower or negative offset,
+ * {@code auto.offset.reset=latest} skips the topic's records.
+ */
+class RecreatedTopicStartTest {
+    private static final String KIP848 = "kip848";
+    private static final int NO_EPOCH = -1;
+    private static final int FIRST_EPOCH = 8;
+    private static final long FIRST_OFFSET = 500;
+    private static final long LOG_START_OFFSET = FIRST_OFFSET + 10;
+
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
+    private final OffsetClient client =
+            new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 2));
+    private final OffsetCommitRequestData commit = client.createCommit(0, 0);
+
+    /** KafkaJS commits a negative offset for none. */
+    @Test
+    void replacesNegativeOffsetAtCommitOfPositionInDeletedTopic() {
+        joinGroup("range");
+        recreateTopic();
+
+        commitOffset(-1, NO_EPOCH);
+        commitOffset(114, NO_EPOCH);
+
+        assertThat(client.fetchOffsets()).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    @Test
+    void replacesNegativeOffsetOfDeletedTopic() {
+        joinGroup("range");
+        commitOffset(-1, NO_EPOCH);
+        recreateTopic();
+
+        assertThat(client.fetchOffsets()).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "cooperative-sticky", KIP848})
+    void resumesAtLogStartOffsetIfRecordDeletionPrecedesCoordinatorLoad(String protocolName) {
+        joinGroup(protocolName);
+        fixture.simulation.runForMs(1_000);
+        fixture.leader.endLeadership();
+        recreateTopic();
+        deleteRecords();
+        fixture.restartBroker();
+
+        assertGroupResumesAtLogStartOffset();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void resumesAtLogStartOffsetWithoutCommitAfterRecordDeletion() {
+        joinGroup("range");
+        recreateTopic();
+        deleteRecords();
+
+        assertGroupResumesAtLogStartOffset();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void storesLogStartOffsetForEagerMemberAfterRecordDeletion() {
+        assertCommitStoresLogStartOffset("range", NO_EPOCH);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void storesLogStartOffsetForCooperativeMemberAfterRecordDeletion() {
+        assertCommitStoresLogStartOffset("cooperative-sticky", FIRST_EPOCH);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void storesLogStartOffsetForKip848MemberAfterRecordDeletion() {
+        assertCommitStoresLogStartOffset(KIP848, FIRST_EPOCH);
+    }
+
+    private void assertCommitStoresLogStartOffset(String protocolName, int leaderEpoch) {
+        joinGroup(protocolName);
+        recreateTopic();
+        deleteRecords();
+        commitOffset(100, leaderEpoch);
+
+        assertGroupResumesAtLogStartOffset();
+    }
+
+    private void assertGroupResumesAtLogStartOffset() {
+        List<Long> offsets = client.fetchOffsets();
+        if (offsets.equals(List.of(FIRST_OFFSET, FIRST_OFFSET))) {
+            throw new PromiseViolation("offset=" + FIRST_OFFSET + " is below logStartOffset=" + LOG_START_OFFSET);
+        }
+        assertThat(offsets).containsExactly(LOG_START_OFFSET, FIRST_OFFSET);
+    }
+
+    /** {@code protocolName} is a classic assignor or {@link #KIP848}. */
+    private void joinGroup(String protocolName) {
+        if (protocolName.equals(KIP848)) {
+            commit.setMemberId("first")
+                    .setGenerationIdOrMemberEpoch(
+                            fixture.callHeartbeat(CoordinatorFixture.createJoin("billing", "first"))
+                                    .memberEpoch());
+            return;
+        }
+        ClassicMember member = new ClassicMember(fixture, 5);
+        member.syncProtocolName = protocolName;
+        member.protocolNames = List.of(protocolName);
+        fixture.awaitResponse(member.joinAndSync());
+        commit.setMemberId(member.memberId).setGenerationIdOrMemberEpoch(member.generationId);
+    }
+
+    private void recreateTopic() {
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        fixture.createSuccessor("events", 2, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        fixture.simulation.runForMs(100);
+    }
+
+    /** Applies a DeleteRecords of partition 0 to the metadata. */
+    private void deleteRecords() {
+        PartitionId partitionId =
+                new PartitionId(fixture.getImage().findTopic("events").id(), 0);
+        PartitionState state = fixture.getImage().findPartition(partitionId);
+        fixture.applyRecords(List.of(new MetadataRecord.PutPartition(
+                partitionId,
+                new PartitionState(
+                        state.replicas(),
+                        List.of(),
+                        state.leader(),
+                        state.epoch(),
+                        1,
+                        state.isr(),
+                        null,
+                        -1,
+                        -1,
+                        LOG_START_OFFSET,
+                        state.offsetGaps()))));
+    }
+
+    private void commitOffset(long offset, int leaderEpoch) {
+        commit.topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .setCommittedOffset(offset)
+                .setCommittedLeaderEpoch(leaderEpoch);
+        assertThat(fixture.awaitResponse(client.sendCommit(commit, 9))).isEqualTo(Errors.NONE);
+    }
+}
