@@ -263,12 +263,7 @@ public final class SeedRun {
     }
 
     private void awaitPartitionProgress() {
-        // A transactional client that asks the failed broker for its coordinator waits out further request timeouts.
-        List<ClientActor> exemptActors =
-                actors.stream().filter(ClientActor::dependsOnCoordinator).toList();
-        actors.removeAll(exemptActors);
         awaitProgress("P5", P5_LIMIT_MS, 50);
-        actors.addAll(exemptActors);
     }
 
     private String describeFailure(Throwable error) {

@@ -1,6 +1,7 @@
 package io.epochlog.replication.call;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -10,16 +11,22 @@ import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request of a {@link CallProtocol} to its broker, which can be this one. Confined to the state thread. */
 public final class CallChannel<Q, R> {
     private static final long REVIEW_INTERVAL_MS = 100;
+    private static final long RELAY_DELAY_MS = 500;
+    private static final int MAX_RELAY_COUNT = 3;
 
     private final NodeRuntime runtime;
     private final ControllerChannel controller;
@@ -53,6 +60,10 @@ public final class CallChannel<Q, R> {
 
     /** The callback runs exactly once, never inside the call. */
     public void sendRequest(Q request, Consumer<R> callback) {
+        routeRequest(request, true, callback);
+    }
+
+    private void routeRequest(Q request, boolean mayUseRelays, Consumer<R> callback) {
         int brokerId = router.applyAsInt(request);
         if (brokerId < 0) {
             runtime.loop().execute(() -> callback.accept(protocol.failureReply()));
@@ -61,8 +72,7 @@ public final class CallChannel<Q, R> {
                     .execute(() -> handler.handleRequest(
                             request, reply -> runtime.loop().execute(() -> callback.accept(reply))));
         } else {
-            getOrOpenLink(brokerId).sendRequest(request, callback);
-            scheduleReview();
+            new RemoteCall(request, brokerId, callback).sendDirectly(mayUseRelays);
         }
     }
 
@@ -93,11 +103,66 @@ public final class CallChannel<Q, R> {
         reviewScheduled = false;
         linksByBrokerId.forEach((brokerId, link) -> {
             link.closeIfSilent();
-            link.failCalls(request -> router.applyAsInt(request) != brokerId);
+            link.failDirectCalls(request -> router.applyAsInt(request) != brokerId);
             if (link.hasCalls()) {
                 scheduleReview();
             }
         });
+    }
+
+    /** Two live brokers can be cut off from each other, so a call on a silent link is repeated through other brokers. */
+    private final class RemoteCall {
+        private final Q request;
+        private final int brokerId;
+        private final Consumer<R> callback;
+        private boolean completed;
+
+        RemoteCall(Q request, int brokerId, Consumer<R> callback) {
+            this.request = request;
+            this.brokerId = brokerId;
+            this.callback = callback;
+        }
+
+        void sendDirectly(boolean mayUseRelays) {
+            CallLink<Q, R> link = getOrOpenLink(brokerId);
+            link.sendRequest(request, false, this::completeCall);
+            scheduleReview();
+            if (mayUseRelays) {
+                relayWhenSilent(link);
+            }
+        }
+
+        private void relayWhenSilent(CallLink<Q, R> link) {
+            if (completed) {
+                return;
+            }
+            long remainingMs = RELAY_DELAY_MS - link.getSilenceMs();
+            if (remainingMs > 0) {
+                runtime.loop().scheduleMs(remainingMs, () -> relayWhenSilent(link));
+                return;
+            }
+            List<Integer> relayIds = controller.getImage().getBrokers().stream()
+                    .filter(BrokerState::live)
+                    .map(broker -> broker.identity().brokerId())
+                    .filter(id -> id != brokerId && id != runtime.nodeId())
+                    .collect(Collectors.toCollection(ArrayList::new));
+            Collections.shuffle(relayIds, runtime.random());
+            relayIds.stream()
+                    .limit(MAX_RELAY_COUNT)
+                    .forEach(id -> getOrOpenLink(id).sendRequest(request, true, reply -> {
+                        if (!reply.equals(protocol.failureReply())) {
+                            completeCall(reply);
+                        }
+                    }));
+            scheduleReview();
+        }
+
+        private void completeCall(R reply) {
+            if (!completed) {
+                completed = true;
+                callback.accept(reply);
+            }
+        }
     }
 
     private final class Responder implements PeerListener {
@@ -111,11 +176,14 @@ public final class CallChannel<Q, R> {
         public void handleMessage(ByteBuffer bytes) {
             CallProtocol.Frame frame = connection.decodeMessage(CallProtocol.Frame.CODEC, bytes);
             long callId = frame.callId();
-            handler.handleRequest(
+            CallProtocol.Handler<Q, R> target =
+                    frame.relayed() ? (request, callback) -> routeRequest(request, false, callback) : handler;
+            target.handleRequest(
                     protocol.requestCodec().decode(frame.body()),
                     reply -> connection.sendMessage(
                             CallProtocol.Frame.CODEC,
-                            new CallProtocol.Frame(callId, protocol.replyCodec().encode(reply))));
+                            new CallProtocol.Frame(
+                                    callId, false, protocol.replyCodec().encode(reply))));
         }
 
         @Override

@@ -22,9 +22,10 @@ final class CallLink<Q, R> implements PeerListener {
     private final PeerConnection connection;
     private final SequencedMap<Long, Call<Q, R>> callsById = new LinkedHashMap<>();
     private long nextCallId;
+    private long lastReplyMs = Long.MIN_VALUE;
     private boolean closed;
 
-    private record Call<Q, R>(Q request, long sendMs, Consumer<R> callback) {}
+    private record Call<Q, R>(Q request, boolean relayed, long sendMs, Consumer<R> callback) {}
 
     CallLink(NodeRuntime runtime, CallProtocol<Q, R> protocol, int brokerId, Endpoint endpoint) {
         this.protocol = protocol;
@@ -35,6 +36,7 @@ final class CallLink<Q, R> implements PeerListener {
     @Override
     public void handleMessage(ByteBuffer bytes) {
         CallProtocol.Frame frame = connection.decodeMessage(CallProtocol.Frame.CODEC, bytes);
+        lastReplyMs = loop.getMonotonicMs();
         R reply = protocol.replyCodec().decode(frame.body());
         Call<Q, R> call = callsById.remove(frame.callId());
         if (call != null) {
@@ -56,11 +58,21 @@ final class CallLink<Q, R> implements PeerListener {
         return !callsById.isEmpty();
     }
 
-    void sendRequest(Q request, Consumer<R> callback) {
-        callsById.put(nextCallId, new Call<>(request, loop.getMonotonicMs(), callback));
+    /** Returns for how long calls have been waiting without any reply. */
+    long getSilenceMs() {
+        return hasCalls()
+                ? loop.getMonotonicMs()
+                        - Math.max(
+                                lastReplyMs, callsById.firstEntry().getValue().sendMs())
+                : 0;
+    }
+
+    void sendRequest(Q request, boolean relayed, Consumer<R> callback) {
+        callsById.put(nextCallId, new Call<>(request, relayed, loop.getMonotonicMs(), callback));
         connection.sendMessage(
                 CallProtocol.Frame.CODEC,
-                new CallProtocol.Frame(nextCallId++, protocol.requestCodec().encode(request)));
+                new CallProtocol.Frame(
+                        nextCallId++, relayed, protocol.requestCodec().encode(request)));
     }
 
     void closeIfSilent() {
@@ -71,9 +83,13 @@ final class CallLink<Q, R> implements PeerListener {
         }
     }
 
-    void failCalls(Predicate<Q> condition) {
+    void failDirectCalls(Predicate<Q> condition) {
+        failCalls(call -> !call.relayed() && condition.test(call.request()));
+    }
+
+    private void failCalls(Predicate<Call<Q, R>> condition) {
         callsById.values().removeIf(call -> {
-            boolean failed = condition.test(call.request());
+            boolean failed = condition.test(call);
             if (failed) {
                 loop.execute(() -> call.callback().accept(protocol.failureReply()));
             }

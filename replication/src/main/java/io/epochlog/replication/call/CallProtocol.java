@@ -12,8 +12,8 @@ public record CallProtocol<Q, R>(PeerService service, Codec<Q> requestCodec, Cod
         void handleRequest(Q request, Consumer<R> callback);
     }
 
-    /** A request or a reply on the wire. */
-    public record Frame(long callId, ByteBuffer body) {
+    /** A request or a reply on the wire. The receiver passes a request with {@code relayed} on to its destination. */
+    public record Frame(long callId, boolean relayed, ByteBuffer body) {
         static final Codec<Frame> CODEC = Codec.deriveFrom(Frame.class);
     }
 }

@@ -34,11 +34,6 @@ public abstract class ClientActor {
     /** Returns when the last successful request was answered. */
     public abstract long getLastProgressMs();
 
-    /** Returns whether progress can wait for a client that asks a failed broker for its coordinator, which P5 does not cover. */
-    public boolean dependsOnCoordinator() {
-        return false;
-    }
-
     final void retryAfterBackoff(Runnable task) {
         simulation.scheduleMs(simulation.getRandom().nextInt(20, 150), task);
     }

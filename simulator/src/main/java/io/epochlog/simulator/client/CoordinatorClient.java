@@ -34,12 +34,20 @@ final class CoordinatorClient {
         if (brokerId < 0) {
             client.<FindCoordinatorResponseData>sendRequest(client.pickBrokerId(), lookup, 3, response -> {
                 brokerId = response != null && response.errorCode() == 0 ? response.nodeId() : -1;
-                actor.retryAfterBackoff(retry);
+                if (brokerId < 0) {
+                    actor.retryAfterBackoff(retry);
+                } else {
+                    retry.run();
+                }
             });
             return;
         }
         client.sendDelayedCopyAtRandom(brokerId, request, version);
         client.<R>sendRequest(brokerId, request, version, response -> {
+            if (response == null) {
+                // Stock clients do so after every disconnect.
+                client.refreshMetadata();
+            }
             if (response == null || RETRIABLE_ERRORS.contains(TransactionRequests.readError(response))) {
                 brokerId = -1;
                 actor.retryAfterBackoff(retry);

@@ -60,11 +60,6 @@ public final class ReadCommittedActor extends ClientActor {
     }
 
     @Override
-    public boolean dependsOnCoordinator() {
-        return true;
-    }
-
-    @Override
     public String toString() {
         return "read_committed consumer of partition=" + partitionId + " at position=" + position + " of "
                 + committed.getEndOffset();
@@ -157,6 +152,11 @@ public final class ReadCommittedActor extends ClientActor {
             } else {
                 FetchResponse.recordsOrFail(partition).batches().forEach(batch -> position = batch.nextOffset());
                 lastProgressMs = simulation.getNowMs();
+                if (!faultsActive && FetchResponse.recordsSize(partition) > 0) {
+                    // Like stock clients, it catches up without a backoff.
+                    fetchRecords();
+                    return;
+                }
             }
             retryAfterBackoff(ReadCommittedActor.this::fetchRecords);
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections of one Kafka client, and its view of a topic's leaders, which it refreshes only after errors. */
 public final class SimulatedClient {
+    private static final long WATCHDOG_INTERVAL_MS = 100;
+    private static final int WATCHDOG_MISSED_HEARTBEAT_COUNT = 15;
+
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final String topicName;
@@ -42,6 +46,29 @@ public final class SimulatedClient {
     /** Sets whether messages are sometimes delayed by seconds, and connections sometimes reset. */
     public void setUnreliable(boolean unreliable) {
         this.unreliable = unreliable;
+    }
+
+    /**
+     * Models the brokers' watchdogs, which reset the connections of a frozen broker. A transaction takes several requests in series, and
+     * without the resets each of them could wait for its own timeout. An unreliable client gets none.
+     */
+    void startWatchdogResets(BooleanSupplier isRunning) {
+        checkHeartbeats(new HashMap<>(), isRunning);
+    }
+
+    private void checkHeartbeats(Map<Integer, Integer> missedCountsByBrokerId, BooleanSupplier isRunning) {
+        for (int brokerId : cluster.getBrokerIds()) {
+            if (!simulation.getNode(brokerId).isPaused()) {
+                missedCountsByBrokerId.remove(brokerId);
+            } else if (missedCountsByBrokerId.merge(brokerId, 1, Integer::sum) > WATCHDOG_MISSED_HEARTBEAT_COUNT
+                    && !unreliable
+                    && connections.containsKey(brokerId)) {
+                connections.get(brokerId).abort();
+            }
+        }
+        if (isRunning.getAsBoolean()) {
+            simulation.scheduleMs(WATCHDOG_INTERVAL_MS, () -> checkHeartbeats(missedCountsByBrokerId, isRunning));
+        }
     }
 
     /** Ends every connection, as a restart of the application does. */

@@ -53,11 +53,6 @@ public final class TransactionalActor extends ClientActor {
     }
 
     @Override
-    public boolean dependsOnCoordinator() {
-        return true;
-    }
-
-    @Override
     public String toString() {
         return "transactionalId=" + transactionalId + " with instances=" + runningInstances;
     }

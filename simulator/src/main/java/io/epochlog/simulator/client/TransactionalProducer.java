@@ -46,11 +46,13 @@ final class TransactionalProducer {
 
     private long earlierCopyArrivalMs;
     private boolean superseded;
+    private boolean fenced;
 
     TransactionalProducer(TransactionalActor actor) {
         this.actor = actor;
         random = actor.simulation.getRandom();
         client = new SimulatedClient(actor.cluster, actor.topic.name());
+        client.startWatchdogResets(() -> !fenced);
         requests = actor.initialRequests;
         transactionCoordinator = new CoordinatorClient(
                 actor, client, FindCoordinatorRequest.CoordinatorType.TRANSACTION, actor.transactionalId);
@@ -203,7 +205,9 @@ final class TransactionalProducer {
     }
 
     private void scheduleEnd(TransactionAttempt owner) {
-        boolean committed = random.nextInt(3) > 0;
+        // Only a commit counts as progress, so a series of voluntary aborts must not use up the time limit.
+        boolean commitDue = !actor.faultsActive && actor.simulation.getNowMs() - actor.getLastProgressMs() > 1_000;
+        boolean committed = random.nextInt(3) > 0 || commitDue;
         // A delayed copy from an earlier transaction does the most harm when it arrives just before this one ends.
         long stallMs =
                 drawFault(2) ? Math.max(0, earlierCopyArrivalMs + 10 - actor.simulation.getNowMs()) : drawStallMs();
@@ -259,6 +263,7 @@ final class TransactionalProducer {
                 case NONE -> onSuccess.accept(response);
                 case PRODUCER_FENCED, INVALID_PRODUCER_EPOCH -> {
                     recordEvent("is fenced");
+                    fenced = true;
                     actor.handleFencing(this);
                 }
                 default ->
