@@ -51,6 +51,32 @@ class RequestLimitTest {
         assertThat(client.closed).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "ADD_PARTITIONS_TO_TXN",
+                "TXN_OFFSET_COMMIT",
+                "WRITE_TXN_MARKERS",
+                "DESCRIBE_PRODUCERS",
+                "DESCRIBE_TRANSACTIONS",
+                "LIST_TRANSACTIONS",
+                "DESCRIBE_CLIENT_QUOTAS",
+                "ALTER_CLIENT_QUOTAS"
+            })
+    void limitsEntriesOfTransactionAndQuotaRequests(ApiKeys apiKey) {
+        short version = (short) Math.min(3, apiKey.latestVersion(false));
+        for (int entryCount : List.of(1, KafkaApiSettings.DEFAULTS.maxRequestEntries() + 1)) {
+            TestClient client = cluster.connectClient(1);
+            client.sendRequest(
+                    createRequest(
+                            apiKey, version, IntStream.range(0, entryCount).mapToObj(index -> "topic-" + index)),
+                    version);
+            cluster.simulation.runForMs(100);
+
+            assertThat(client.closed).isEqualTo(entryCount > 1);
+        }
+    }
+
     @Test
     void closesLargestHoldersWhenUnansweredRequestsExceedLimit() {
         TestClient small = cluster.connectClient(1);
@@ -107,28 +133,19 @@ class RequestLimitTest {
                 "ALTER_CONFIGS",
                 "INCREMENTAL_ALTER_CONFIGS",
                 "ELECT_LEADERS",
-                "DESCRIBE_LOG_DIRS"
+                "DESCRIBE_LOG_DIRS",
+                "DESCRIBE_PRODUCERS",
+                "TXN_OFFSET_COMMIT"
             })
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void answersRequestsWhoseNamesHaveEqualHashCodes(ApiKeys apiKey) {
         short version = (short) Math.min(9, apiKey.latestVersion(false));
-        Struct request = createStruct(apiKey, version, topic.name());
-        BoundField entries = Stream.of(request.schema().fields())
-                .filter(field -> field.def.type.isArray())
-                .findFirst()
-                .orElseThrow();
-        request.set(
-                entries,
+        ApiMessage message = createRequest(
+                apiKey,
+                version,
                 IntStream.range(1 << 15, (1 << 15) + 24_000)
                         .mapToObj(bits ->
-                                Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))
-                        .map(name ->
-                                ((Object[]) createStruct(apiKey, version, name).get(entries))[0])
-                        .toArray());
-        ByteBuffer body = ByteBuffer.allocate(request.sizeOf());
-        request.writeTo(body);
-        ApiMessage message = apiKey.messageType.newRequest();
-        message.read(new ByteBufferAccessor(body.flip()), version);
+                                Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB")));
         TestClient client = cluster.connectClient(1);
 
         for (int count = 0; count < 10; count++) {
@@ -177,6 +194,25 @@ class RequestLimitTest {
         TestClient client = cluster.connectClient(1);
         client.sendRequest(request);
         assertThat(client.receiveFrame().remaining()).isGreaterThan(49_000 * 2 * Long.BYTES);
+    }
+
+    /** Returns a request whose first array has an entry for each name. */
+    private ApiMessage createRequest(ApiKeys apiKey, short version, Stream<String> names) {
+        Struct request = createStruct(apiKey, version, topic.name());
+        BoundField entries = Stream.of(request.schema().fields())
+                .filter(field -> field.def.type.isArray())
+                .findFirst()
+                .orElseThrow();
+        request.set(
+                entries,
+                names.map(name ->
+                                ((Object[]) createStruct(apiKey, version, name).get(entries))[0])
+                        .toArray());
+        ByteBuffer body = ByteBuffer.allocate(request.sizeOf());
+        request.writeTo(body);
+        ApiMessage message = apiKey.messageType.newRequest();
+        message.read(new ByteBufferAccessor(body.flip()), version);
+        return message;
     }
 
     private Struct createStruct(ApiKeys apiKey, short version, String topicName) {
