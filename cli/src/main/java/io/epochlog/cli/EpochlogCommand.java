@@ -5,6 +5,7 @@ import io.epochlog.cli.operator.BrokerCommand;
 import io.epochlog.cli.operator.PartitionCommand;
 import io.epochlog.cli.operator.QuarantineCommand;
 import io.epochlog.cli.operator.ReassignmentCommand;
+import io.epochlog.cli.operator.TransactionCommand;
 import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
             AclCommand.class,
             PartitionCommand.class,
             QuarantineCommand.class,
+            TransactionCommand.class,
             BrokerCommand.class,
             ReassignmentCommand.class,
             ProduceCommand.class,

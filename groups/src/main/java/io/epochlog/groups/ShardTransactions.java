@@ -110,6 +110,11 @@ final class ShardTransactions implements TransactionHost {
     }
 
     @Override
+    public int getLastForcedEpoch() {
+        return shard.getTopics().getLastForcedEpoch(partitionId);
+    }
+
+    @Override
     public long getMaxHeapBytes() {
         return shard.getOffsetMemory().getMaxRegistrationBytes();
     }
@@ -136,7 +141,9 @@ final class ShardTransactions implements TransactionHost {
 
     private void applyResolution(PendingOffsets.Owner owner, TransactionReply reply) {
         boolean sameTransaction = reply.transactionNumber() == owner.transactionNumber();
-        if (reply.status() != Status.RETRY && !(sameTransaction && reply.status() == Status.ONGOING)) {
+        if (reply.status() != Status.RETRY
+                && reply.status() != Status.UNKNOWN_OUTCOME
+                && !(sameTransaction && reply.status() == Status.ONGOING)) {
             endPendingOffsets(owner, sameTransaction && reply.status() == Status.COMMITTED);
         }
     }

@@ -92,6 +92,29 @@ class TransactionTest {
     }
 
     @Test
+    void commandListsAndAbortsAnOngoingTransactionButCannotCommitIt() throws Exception {
+        String topic = clients.createTopic("operator", 2);
+        try (KafkaProducer<String, String> producer = createProducer("operator", 60_000)) {
+            beginAndSend(producer, topic, 2, "open");
+            List<String> rows = CLUSTER.runCommandInJvm("transaction", "list")
+                    .assertSuccess()
+                    .output()
+                    .lines()
+                    .filter(line -> line.contains(topic))
+                    .toList();
+            assertThat(rows).hasSize(2);
+            String producerId = rows.getFirst().strip().split(" ", -1)[0];
+
+            assertThat(CLUSTER.runCommandInJvm("transaction", "commit", producerId)
+                            .exitCode())
+                    .isEqualTo(1);
+            CLUSTER.runCommandInJvm("transaction", "abort", producerId).assertSuccess();
+
+            assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+        }
+    }
+
+    @Test
     void newInstanceFencesOldOneAndAbortsItsTransaction() throws Exception {
         String topic = clients.createTopic("fencing", 3);
         try (KafkaProducer<String, String> first = createProducer("fencing", 60_000)) {

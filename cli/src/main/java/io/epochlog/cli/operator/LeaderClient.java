@@ -13,17 +13,21 @@ import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Fetches and appends whole batches with their producer fields, which the stock clients hide. Follows leader changes. */
 final class LeaderClient implements RestoreTarget {
-    /** Both requests name the topic by ID from this version on, so a recreated topic is never written to. */
+    /** Fetch and Produce name the topic by ID from this version on, so a recreated topic is never written to. */
     private static final int REQUEST_VERSION = 13;
 
     private static final int FETCH_BYTES = 4 << 20;
@@ -94,6 +98,49 @@ final class LeaderClient implements RestoreTarget {
         });
     }
 
+    List<DescribeProducersResponseData.ProducerState> listOpenTransactions() {
+        var request = new DescribeProducersRequestData();
+        request.topics()
+                .add(new DescribeProducersRequestData.TopicRequest()
+                        .setName(topic.name())
+                        .setPartitionIndexes(List.of(partitionIndex)));
+        return sendWithRetries(request, response -> {
+            var partition = ((DescribeProducersResponseData) response)
+                    .topics()
+                    .getFirst()
+                    .partitions()
+                    .getFirst();
+            Errors.forCode(partition.errorCode()).maybeThrow();
+            return partition.activeProducers();
+        });
+    }
+
+    void endTransaction(long producerId, int producerEpoch, boolean committed) {
+        var marker = new WriteTxnMarkersRequestData.WritableTxnMarker()
+                .setProducerId(producerId)
+                .setProducerEpoch((short) producerEpoch)
+                .setTransactionResult(committed)
+                .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+                        .setName(topic.name())
+                        .setPartitionIndexes(List.of(partitionIndex))));
+        sendWithRetries(new WriteTxnMarkersRequestData().setMarkers(List.of(marker)), response -> {
+            Errors error = Errors.forCode(((WriteTxnMarkersResponseData) response)
+                    .markers()
+                    .getFirst()
+                    .topics()
+                    .getFirst()
+                    .partitions()
+                    .getFirst()
+                    .errorCode());
+            if (error == Errors.INVALID_REQUEST) {
+                throw error.exception("only the producer can commit the transaction of producerId=" + producerId
+                        + ", because its coordinator has not lost it");
+            }
+            error.maybeThrow();
+            return response;
+        });
+    }
+
     @CanIgnoreReturnValue
     private <T> T sendWithRetries(ApiMessage request, Function<ApiMessage, T> parser) {
         return Polling.pollUntil(timeout, RETRY_INTERVAL, () -> trySend(request, parser), Optional::isPresent)
@@ -108,7 +155,8 @@ final class LeaderClient implements RestoreTarget {
                 throw Errors.LEADER_NOT_AVAILABLE.exception();
             }
             Endpoint endpoint = cluster.getBroker(leader.brokerId()).profile().kafkaEndpoint();
-            return Optional.of(parser.apply(client.sendKafkaRequest(endpoint, request, REQUEST_VERSION)));
+            return Optional.of(parser.apply(client.sendKafkaRequest(
+                    endpoint, request, Math.min(REQUEST_VERSION, request.highestSupportedVersion()))));
         } catch (RetriableException | CommandException e) {
             lastFailure = String.valueOf(e.getMessage());
             refreshTopic();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param producer the only identity that may begin a transaction
  * @param handover null if no holder of an earlier identity may continue
  * @param transaction null before the first one
+ * @param forcedEpoch {@link TransactionHost#getLastForcedEpoch} at the last InitProducerId
  */
 public record ProducerRegistration(
         String transactionalId,
@@ -17,7 +18,8 @@ public record ProducerRegistration(
         @Nullable Handover handover,
         int timeoutMs,
         @Nullable Transaction transaction,
-        long updateTimeMs) {
+        long updateTimeMs,
+        int forcedEpoch) {
     public static final Codec<ProducerRegistration> CODEC = Codec.deriveFrom(ProducerRegistration.class);
     static final int PARTITION_HEAP_BYTES = 64;
 
@@ -62,10 +64,11 @@ public record ProducerRegistration(
 
     ProducerRegistration withProducer(ProducerIdentity newProducer, @Nullable Handover newHandover) {
         return new ProducerRegistration(
-                transactionalId, newProducer, newHandover, timeoutMs, transaction, updateTimeMs);
+                transactionalId, newProducer, newHandover, timeoutMs, transaction, updateTimeMs, forcedEpoch);
     }
 
     ProducerRegistration withTransaction(Transaction newTransaction, long nowMs) {
-        return new ProducerRegistration(transactionalId, producer, handover, timeoutMs, newTransaction, nowMs);
+        return new ProducerRegistration(
+                transactionalId, producer, handover, timeoutMs, newTransaction, nowMs, forcedEpoch);
     }
 }

@@ -99,11 +99,13 @@ final class Registrations {
                 freedBytes += registration.estimateHeapBytes();
             }
         }
-        for (ProducerRegistration registration : expired) {
-            removeFromIndex(registration);
-            table.putValue(registration.transactionalId(), null);
-            removalListener.accept(registration.transactionalId());
-        }
+        expired.forEach(this::removeRegistration);
+    }
+
+    void removeRegistration(ProducerRegistration registration) {
+        removeFromIndex(registration);
+        table.putValue(registration.transactionalId(), null);
+        removalListener.accept(registration.transactionalId());
     }
 
     private void addToIndex(ProducerRegistration registration) {

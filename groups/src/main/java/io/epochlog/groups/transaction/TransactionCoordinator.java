@@ -72,7 +72,12 @@ public final class TransactionCoordinator {
     public void resumeTransactions() {
         for (ProducerRegistration registration : List.copyOf(table.getValues())) {
             Transaction transaction = registration.transaction();
-            if (transaction != null && transaction.isOngoing()) {
+            if (predatesForcedElection(registration)
+                    && (transaction == null
+                            || registration.findHandoverCause(transaction.producer()) != Cause.END_REQUEST)) {
+                // Only the decision of a transaction with an identity of its own is still certain.
+                registrations.removeRegistration(registration);
+            } else if (transaction != null && transaction.isOngoing()) {
                 startTimeout(registration);
             } else if (transaction != null && transaction.isEnding()) {
                 sendMarkers(registration.transactionalId(), transaction);
@@ -115,8 +120,8 @@ public final class TransactionCoordinator {
         Handover handover = claimed == null ? null : new Handover(claimed, Cause.INIT_REQUEST);
         if (known == null) {
             ProducerIdentity producer = createIdentity(spareProducerId);
-            registrations.addRegistration(
-                    new ProducerRegistration(id, producer, handover, timeoutMs, null, clock.getWallClockMs()));
+            registrations.addRegistration(new ProducerRegistration(
+                    id, producer, handover, timeoutMs, null, clock.getWallClockMs(), host.getLastForcedEpoch()));
             connectionOrder.trustAllConnections(id);
             return producer;
         }
@@ -136,13 +141,19 @@ public final class TransactionCoordinator {
             throw Errors.CONCURRENT_TRANSACTIONS.exception();
         }
         ProducerIdentity producer = known.producer();
-        if (!isOwnId.test(producer.producerId())) {
+        if (!isOwnId.test(producer.producerId()) || predatesForcedElection(known)) {
             producer = createIdentity(spareProducerId);
         } else if (cause == null || producer.epoch() > MAX_CLIENT_EPOCH) {
             producer = computeNextIdentity(producer, spareProducerId);
         }
-        registrations.putRegistration(
-                new ProducerRegistration(id, producer, handover, timeoutMs, last, clock.getWallClockMs()));
+        registrations.putRegistration(new ProducerRegistration(
+                id,
+                producer,
+                handover,
+                timeoutMs,
+                predatesForcedElection(known) ? null : last,
+                clock.getWallClockMs(),
+                host.getLastForcedEpoch()));
         connectionOrder.trustAllConnections(id);
         return producer;
     }
@@ -214,7 +225,9 @@ public final class TransactionCoordinator {
                 registrations.findByTransactionOwner(request.producer().producerId());
         Transaction last = known == null ? null : known.transaction();
         if (known == null || last == null || !last.producer().equals(request.producer())) {
-            return new TransactionReply(Status.NO_TRANSACTION, 0);
+            boolean mayHaveLostDecision =
+                    known == null ? host.getLastForcedEpoch() >= 0 : predatesForcedElection(known);
+            return new TransactionReply(mayHaveLostDecision ? Status.UNKNOWN_OUTCOME : Status.NO_TRANSACTION, 0);
         }
         // A complete transaction lists no partitions, and a forced election can have opened an earlier one again. The
         // outcome then applies only if no other transaction had that identity.
@@ -329,10 +342,15 @@ public final class TransactionCoordinator {
                         && known.findHandoverCause(claimed) == null)) {
             throw Errors.INVALID_PRODUCER_ID_MAPPING.exception();
         }
-        if (!known.producer().equals(claimed) || claimed.epoch() > MAX_CLIENT_EPOCH) {
+        if (!known.producer().equals(claimed) || claimed.epoch() > MAX_CLIENT_EPOCH || predatesForcedElection(known)) {
             throw Errors.PRODUCER_FENCED.exception();
         }
         return known;
+    }
+
+    /** The election can have removed later epochs of the producer ID, and decisions whose markers some partitions have. */
+    private boolean predatesForcedElection(ProducerRegistration registration) {
+        return registration.forcedEpoch() < host.getLastForcedEpoch();
     }
 
     private static void checkNotEnding(ProducerRegistration known) {

@@ -76,6 +76,11 @@ final class CoordinatorHost implements TransactionHost {
     }
 
     @Override
+    public int getLastForcedEpoch() {
+        return -1;
+    }
+
+    @Override
     public long getMaxHeapBytes() {
         return maxHeapBytes;
     }

@@ -21,7 +21,7 @@ import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMa
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult;
 import org.apache.kafka.common.protocol.Errors;
 
-/** DescribeProducers and WriteTxnMarkers, with which an operator finds and aborts the transactions that hold consumers back. */
+/** DescribeProducers and WriteTxnMarkers, with which an operator finds and ends the transactions that hold consumers back. */
 public final class OpenTransactionHandler {
     private final BrokerContext context;
 
@@ -65,7 +65,7 @@ public final class OpenTransactionHandler {
                         barrier.completePart();
                     };
                     resolveLeader(
-                            topic.name(), index, completion, leader -> abortTransaction(leader, marker, completion));
+                            topic.name(), index, completion, leader -> endTransaction(leader, marker, completion));
                 }
             }
         }
@@ -92,22 +92,26 @@ public final class OpenTransactionHandler {
                 .setCurrentTxnStartOffset(open.firstOffset());
     }
 
-    private void abortTransaction(PartitionLeader leader, WritableTxnMarker marker, Consumer<Errors> completion) {
+    private void endTransaction(PartitionLeader leader, WritableTxnMarker marker, Consumer<Errors> completion) {
         TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(marker.producerId());
-        if (marker.transactionResult()) {
-            // Only a producer can commit.
+        if (marker.transactionResult() && open == null) {
             completion.accept(Errors.INVALID_REQUEST);
         } else if (open == null || open.producerEpoch() != marker.producerEpoch()) {
             completion.accept(open == null ? Errors.NONE : Errors.INVALID_PRODUCER_EPOCH);
         } else {
             context.participants()
-                    .abortTransaction(
+                    .endTransaction(
                             leader,
                             open,
+                            marker.transactionResult(),
                             reply -> completion.accept(
                                     switch (reply.status()) {
-                                        case ABORTED, ENDED -> Errors.NONE;
-                                        case COMMITTED -> Errors.INVALID_TXN_STATE;
+                                        case ENDED -> Errors.NONE;
+                                        case COMMITTED ->
+                                            marker.transactionResult() ? Errors.NONE : Errors.INVALID_TXN_STATE;
+                                        case ABORTED ->
+                                            marker.transactionResult() ? Errors.INVALID_TXN_STATE : Errors.NONE;
+                                        case ONGOING -> Errors.INVALID_REQUEST;
                                         default -> Errors.NOT_LEADER_OR_FOLLOWER;
                                     }));
         }

@@ -34,6 +34,7 @@ final class Participant {
     private final Metrics.Counter orphanCounter;
     private final Map<Long, Admission> admissionsByProducerId = new HashMap<>();
     private final Map<Long, Verification> verificationsByProducerId = new HashMap<>();
+    private long nextWarningMs = Long.MIN_VALUE;
 
     /** The coordinator's answer that a transaction is ongoing, which no marker has followed. */
     private record Admission(int producerEpoch, long transactionNumber, long timeMs) {}
@@ -117,6 +118,10 @@ final class Participant {
                             callback.accept(TransactionReply.ENDED);
                         }
                         case COMMITTED, ABORTED -> appendMarker(producer, reply.status() == Status.COMMITTED, callback);
+                        case UNKNOWN_OUTCOME -> {
+                            logUnknownOutcome(open);
+                            callback.accept(TransactionReply.RETRY);
+                        }
                         case NO_TRANSACTION ->
                             appendMarker(producer, false, result -> {
                                 // On a deposed leader, any transaction looks like this, but the marker cannot commit.
@@ -146,6 +151,26 @@ final class Participant {
                     resolveTransaction(open, _ -> {});
                 }
             }
+        }
+    }
+
+    /** Writes the marker that an operator has chosen for a transaction with an unknown outcome. */
+    void declareOutcome(TransactionRange open, boolean committed, Consumer<TransactionReply> callback) {
+        if (open.equals(transactions.findOpenTransaction(open.producerId()))) {
+            appendMarker(new ProducerIdentity(open.producerId(), open.producerEpoch()), committed, callback);
+        } else {
+            callback.accept(TransactionReply.RETRY);
+        }
+    }
+
+    private void logUnknownOutcome(TransactionRange open) {
+        if (loop.getMonotonicMs() >= nextWarningMs) {
+            nextWarningMs = loop.getMonotonicMs() + RECHECK_INTERVAL_MS;
+            LOG.warn(
+                    "The transaction of producerId={} blocks read_committed consumers at offset={} of partition={}: a forced election may have removed its outcome; run 'epochlog transaction list'",
+                    open.producerId(),
+                    open.firstOffset(),
+                    leader.getPartitionId());
         }
     }
 

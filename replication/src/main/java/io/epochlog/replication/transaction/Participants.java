@@ -76,14 +76,24 @@ public final class Participants {
         }
     }
 
-    /** An operator's abort. It goes through the coordinator, so it covers all partitions and never overrides a decision. */
-    public void abortTransaction(PartitionLeader leader, TransactionRange open, Consumer<TransactionReply> callback) {
+    /**
+     * An operator's abort or commit, which never overrides a decision. The coordinator aborts an ongoing transaction in all partitions.
+     * Only a transaction with an unknown outcome can be committed, and it ends only in this partition.
+     */
+    public void endTransaction(
+            PartitionLeader leader, TransactionRange open, boolean committed, Consumer<TransactionReply> callback) {
         ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
         channel.sendRequest(
                 new TransactionRequest.Resolve(
-                        producer, leader.getPartitionId(), TransactionRequest.Reason.OPERATOR_ABORT),
+                        producer,
+                        leader.getPartitionId(),
+                        committed ? TransactionRequest.Reason.REVIEW : TransactionRequest.Reason.OPERATOR_ABORT),
                 reply -> {
-                    if (reply.status() == TransactionReply.Status.NO_TRANSACTION && !leader.hasEnded()) {
+                    if (reply.status() == TransactionReply.Status.UNKNOWN_OUTCOME && !leader.hasEnded()) {
+                        getOrCreateParticipant(leader).declareOutcome(open, committed, callback);
+                    } else if (reply.status() == TransactionReply.Status.NO_TRANSACTION
+                            && !committed
+                            && !leader.hasEnded()) {
                         getOrCreateParticipant(leader).resolveTransaction(open, callback);
                     } else {
                         callback.accept(reply);

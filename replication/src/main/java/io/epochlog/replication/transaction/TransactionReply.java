@@ -19,6 +19,8 @@ public record TransactionReply(Status status, long transactionNumber) {
         /** The transactional ID has a later producer epoch. */
         FENCED,
         /** The transactional ID is unknown, or has another producer ID. */
-        UNKNOWN_PRODUCER
+        UNKNOWN_PRODUCER,
+        /** A forced election of the offsets partition may have removed the decision, so only an operator can end the transaction. */
+        UNKNOWN_OUTCOME
     }
 }

@@ -38,7 +38,7 @@ import org.apache.kafka.common.utils.Utils;
 final class TransactionScenario {
     static final String GROUP_ID = "billing";
     static final int TRANSACTION_TIMEOUT_MS = 60_000;
-    private static final PartitionId OFFSETS_PARTITION_ID = new PartitionId(new UUID(2, 2), 0);
+    static final PartitionId OFFSETS_PARTITION_ID = new PartitionId(new UUID(2, 2), 0);
 
     final ClusterScenario scenario;
     TransactionRequests requests = TransactionRequests.createUninitialized("processor", GROUP_ID, Scenario.TOPIC_NAME);
