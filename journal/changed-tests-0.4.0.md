@@ -1,0 +1,34 @@
+# Changed fault tests of 0.4.0
+
+A model that wrote none of the changes read each hunk that removes a line from a test, checker, mutation or workload, from `152311e9` to `d52b3515`,
+and the adapted reproduction scripts. The question was whether each is as strict as at `60c2d18`, given the new designs. A verdict is a reading unless it says "run".
+[The merge's own changes](feature-merge.md#tests-that-the-merge-changed) had another reader.
+
+## Weaker
+
+| Change | Verdict |
+|---|---|
+| `RecreatedTopicTest.storesLogStartOffset*` deleted | **A regression of the product.** After a DeleteRecords in a recreated topic, 0.3.3 stored the log start offset. The first offset is out of range, so `latest` skips records. Added as expected failures to `RecreatedTopicStartTest` (run) |
+| `BlockedLeaderOperator` empties a damaged leader's disk; `DamageTest` forces an election after a restart at version 1 | Weaker for progress, by design: only a proven member shows that a batch is uncommitted. The safety checks are unchanged |
+| `2466bc08` accepts a refused start | Narrow and justified: only after two flips in `wal/identity`, on the one faulty disk. Seed 729 on `7578e543` also had EIO on `identity`, and passes with the change (run). The guard does not check that a fault hit that first file |
+| `R8_LOST_DISK_STAYS_CREDIBLE` breaks two rules | The simulator no longer shows that credibility alone is needed. With that defect alone, 12 cases of `RecoveryElectionTest` fail (run) |
+
+## As strict
+
+| Change | Verdict |
+|---|---|
+| The merge's `needsCompactedRecords`, and the refusal in `CompactionTest` | Restored |
+| The merge's `checkNoRecordIsMissed` and `RemovedRecords` | Restored for each record that no pass may remove, which the checker derives from the appended batches |
+| The merge's `checkTruncation` | Restored, except for a log below the horizon that is emptied outside the ISR or after it was reported as lost |
+| The merge's automatic commits in the history recorder | Restored, and a third group added |
+| The merge's `dependsOnCoordinator` | Restored: the 5 s limit covers every client. The simulated clients now refresh their metadata after a disconnect, and without faults stop aborting after 1 s without a commit |
+| The other tests of the old recreation rules | Each requires the first offset instead of a refusal, also before any commit. The coordinator restarts after the history instead of within it |
+| `replacesNegativeOffsetWithZero` deleted | Two successors added to `RecreatedTopicStartTest` (run) |
+| A transactional commit's member epoch had no test | Added to `ProtocolUpgradeTest`; it fails without `translateGeneration` (run) |
+| Election tests that add `declare-lost`, a reboot or a proven member | The premise changed; each still checks the records or the leader |
+| Expected failures of `FiveVotersTest`, `RestoredControllersTest`, `LostForcedElectionTest`, `GroupHandlerTest` replaced | The successors check the outcome: no wrong leader, or a complete listing. Raft alone still loses an entry on two old disks of five |
+| `ClusterCreationTest`, `MetadataHazardsTest`, `RestoreOperator`, `ReadCommittedActor`, `TOPIC_CHANGE` | Stricter |
+| Tests of `LogAppendTime`, and of topic deletions below version 4 | Both are refused now, and the refusals are tested |
+| `LargeStoreTest` | The same assertions as at `60c2d18` |
+| Reproductions: one `cluster init`, two repaired set-ups, `InheritedOffset` | The same verdicts; the last also accepts exactly the first offset |
+| All others | New arguments, names and exact offsets |
