@@ -54,6 +54,16 @@ fails at seed 26,374, and without the skip at 327,442. My first version of it de
 The skipped epochs and producer IDs are margins, not proofs. A disk of the abandoned history that is restored later, without its image, still wins an
 election (seed 145,617); a generation would prevent that, so `cluster recover` remains the way to restore controllers.
 
+`MetadataRollbackTest` reproduces three of these limits with production nodes:
+
+| Scenario | Result |
+|---|---|
+| Controllers return to their previous hosts with old disks | The removed member leads. With a reboot of those hosts, nobody does |
+| 20 blocks of producer IDs are lost on three brokers | The marker skips 15, and the others are allocated again |
+| A disk with the abandoned epoch 10 returns at epoch 3, without its image | While its metadata index (78) exceeds the controllers' (36), they halt. Otherwise it wins epoch 5, cannot start it, and the partition's version rises by 450 a second. Three power losses later it leads without the acknowledged records |
+
+The epoch margin has no test, since it takes 16,384 elections. The simulator has no snapshots of memory.
+
 ## A forced election after a recovery
 
 It now waits for every replica or its declared loss. I also built a cut at the leader's high watermark for the case that a replica is declared
@@ -79,3 +89,21 @@ Deleted: the 2 s rule and its setting, `RestoreIncarnationMarker`, and the cut o
 - After a site's power loss, a dead broker's partitions wait for one command.
 - A damaged uncommitted batch without a second copy needs an operator after a power loss. The simulator first met that at seed 447.
 - The mutation that keeps an emptied disk credible went undetected in 1,000 seeds, since that disk is unproven too. It now breaks both rules.
+
+## Rollbacks with damage on all brokers
+
+The simulator omits `UndetectedRollbacks` from runs with `DAMAGE_ON_ALL_BROKERS`. Without that exclusion, at `9947ac6f`, 22 of the seeds 1 to 2,000
+have both faults and no `CONTROLLER_RESTORE`, and five stall. The suspected cause was damage to a batch's only copy. To check it, each bit flip first
+searched all files of the other brokers for the batch's header.
+
+| Seed | Flip without another copy | Log end of both followers | Leader's high watermark |
+|---|---|---|---|
+| 377 | offset 11 on broker 1 | 11 | 18 |
+| 656 | offset 6 on broker 0 | 6 | 17 |
+| 1140 | offset 11 on broker 3 | 11 | 20 |
+| 1624 | offset 4 on broker 1 | 4 | 7 |
+| 1664 | offset 4 on broker 0 | 4 | 10 |
+
+In each, that broker leads, and both followers stop exactly at its damaged batch. When only the flips without another copy are omitted, and their random
+draws kept, all 22 seeds pass. So the stalls are outside the fault model, and the leader is right not to discard a committed batch.
+Omitting just those flips would be a narrower exclusion than the present one.

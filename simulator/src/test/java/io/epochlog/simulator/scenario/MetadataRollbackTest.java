@@ -13,12 +13,14 @@ import io.epochlog.simulator.ControllerLayout;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R16: what happens to a partition when the controllers can, or cannot, prove their log. */
 final class MetadataRollbackTest {
@@ -122,10 +124,7 @@ final class MetadataRollbackTest {
         List.of(101, 102)
                 .forEach(nodeId -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshots.get(nodeId)));
         scenario.getNode(B).getDisk().restoreBlockSnapshot(brokerSnapshot);
-        scenario.cluster
-                .listNodeIds()
-                .forEach(nodeId -> scenario.simulation.getNetwork().resetConnections(C, nodeId));
-        scenario.simulation.getNetwork().unblockAllLinks();
+        reconnectBroker(C);
         startNodes(List.of(B, 101, 102, 103, 104));
 
         assertThat(scenario.cluster.findActiveControllerId()).isPositive();
@@ -156,19 +155,118 @@ final class MetadataRollbackTest {
 
     @Test
     void producerIdsOfALostBlockAreNotAllocatedAgain() {
-        Map<Integer, SimulatedDisk.Snapshot> snapshots = new TreeMap<>();
-        scenario.cluster
-                .listNodeIds()
-                .forEach(nodeId ->
-                        snapshots.put(nodeId, scenario.getNode(nodeId).getDisk().captureSnapshot()));
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
         long lostProducerId = allocateProducerId();
 
-        stopNodes(scenario.cluster.listNodeIds(), SimulatedNode::kill);
-        snapshots.forEach(
-                (nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
-        startNodes(scenario.cluster.listNodeIds());
+        restartOnSnapshots(snapshots);
 
         assertThat(allocateProducerId()).isGreaterThan(lostProducerId);
+    }
+
+    /** The marker skips five blocks for each of the three brokers. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void producerIdsOfTwentyLostBlocksAreNotAllocatedAgain() {
+        List<Long> lostProducerIds = new ArrayList<>();
+        long producerId = Scenario.runSetUp(() -> {
+            Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+            while (lostProducerIds.size() < 20) {
+                lostProducerIds.add(allocateProducerId());
+            }
+            restartOnSnapshots(snapshots);
+            return allocateProducerId();
+        });
+
+        assertThat(lostProducerIds).doesNotContain(producerId);
+    }
+
+    @Test
+    void oldControllerDisksOnRebootedHostsDoNotReviveAMember() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = removeMemberWhileControllersRunOnOtherHosts();
+        stopNodes(CONTROLLER_IDS, SimulatedNode::reboot);
+
+        restartOnSnapshots(snapshots);
+
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+    }
+
+    /** The proof files match the old disks, as they do after the restore of a snapshot that includes memory. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void oldControllerDisksWithMatchingProofsDoNotReviveAMember() {
+        restartOnSnapshots(Scenario.runSetUp(this::removeMemberWhileControllersRunOnOtherHosts));
+
+        assertThat(scenario.getLeaderId()).isNotEqualTo(C);
+    }
+
+    /** Brokers A and B keep every acknowledged record, but the log of broker C has a higher epoch. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void diskOfAnAbandonedHistoryWithoutItsImageWinsNoElection() {
+        SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(() -> {
+            Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+            for (int electionIndex = 0; electionIndex < 10; electionIndex++) {
+                int leaderId = scenario.getLeaderId();
+                scenario.getNode(leaderId).kill();
+                scenario.recoverBrokers(leaderId);
+            }
+            SimulatedDisk.Snapshot snapshot = scenario.getNode(C).getDisk().captureSnapshot();
+            long abandonedIndex = scenario.getImage().getIndex();
+            restartOnSnapshots(snapshots);
+            scenario.commitRecords(scenario.getLeaderId(), 7);
+            // Even without its image, the disk halts controllers whose metadata index is lower than its own.
+            while (scenario.getImage().getIndex() <= abandonedIndex) {
+                assertThat(allocateProducerId()).isPositive();
+            }
+            return snapshot;
+        });
+
+        stopNodes(List.of(A, B, C), SimulatedNode::losePower);
+        scenario.getNode(C).getDisk().restoreBlockSnapshot(abandonedSnapshot);
+        scenario.getNode(C).getDisk().deleteTree("metadata");
+        startNodes(List.of(A, B, C));
+
+        assertThat(scenario.getLeaderId()).isNotEqualTo(C);
+    }
+
+    /** Returns snapshots of broker B and the controllers from before the removal of broker C, which keeps running. */
+    private Map<Integer, SimulatedDisk.Snapshot> removeMemberWhileControllersRunOnOtherHosts() {
+        stopNodes(CONTROLLER_IDS, SimulatedNode::moveToOtherHost);
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(List.of(B, 100, 101, 102));
+        scenario.partitionNode(C, scenario.cluster.listNodeIds());
+        startNodes(CONTROLLER_IDS);
+        scenario.declareLost(A, C);
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        scenario.runForMs(500);
+        scenario.commitRecords(scenario.getLeaderId(), 7);
+
+        stopNodes(List.of(A, B), SimulatedNode::losePower);
+        stopNodes(CONTROLLER_IDS, SimulatedNode::moveToOtherHost);
+        reconnectBroker(C);
+        return snapshots;
+    }
+
+    /** Discards the messages that were sent during the network partition. */
+    private void reconnectBroker(int brokerId) {
+        scenario.cluster
+                .listNodeIds()
+                .forEach(nodeId -> scenario.simulation.getNetwork().resetConnections(brokerId, nodeId));
+        scenario.simulation.getNetwork().unblockAllLinks();
+    }
+
+    private Map<Integer, SimulatedDisk.Snapshot> captureSnapshots(List<Integer> nodeIds) {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = new TreeMap<>();
+        nodeIds.forEach(nodeId ->
+                snapshots.put(nodeId, scenario.getNode(nodeId).getDisk().captureSnapshot()));
+        return snapshots;
+    }
+
+    private void restartOnSnapshots(Map<Integer, SimulatedDisk.Snapshot> snapshots) {
+        List<Integer> nodeIds = List.copyOf(snapshots.keySet());
+        stopNodes(nodeIds, SimulatedNode::kill);
+        snapshots.forEach(
+                (nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
+        startNodes(nodeIds);
     }
 
     private long allocateProducerId() {
