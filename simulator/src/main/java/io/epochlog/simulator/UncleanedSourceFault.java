@@ -38,26 +38,32 @@ final class UncleanedSourceFault {
         cluster.getTimeline().recordEvent(null, "filling all disks but that of broker=" + leaderId);
         followerDisks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + FREE_BYTES));
         simulation.runForMs(PASS_DURATION_MS);
+        cluster.getTimeline().recordEvent(partitionId, "damaging the segments of broker=" + leaderId);
+        SimulatedDisk leaderDisk = simulation.getNode(leaderId).getDisk();
+        leaderDisk.listFiles(DataDirectory.getPartitionDirectory(partitionId) + "/").stream()
+                .filter(path -> path.endsWith(".segment"))
+                .forEach(path -> damageEveryBatch(leaderDisk, path));
         SimulatedBroker leader = cluster.findBroker(leaderId);
         PartitionLog log = leader == null ? null : leader.findLog(partitionId);
-        if (log != null
-                && log.getLogStartOffset() < log.getHighWatermark()
-                && log.getHighWatermark() == log.getLogEndOffset()) {
-            cluster.getTimeline().recordEvent(partitionId, "damaging the segments of broker=" + leaderId);
-            SimulatedDisk disk = simulation.getNode(leaderId).getDisk();
-            disk.listFiles(DataDirectory.getPartitionDirectory(partitionId) + "/").stream()
-                    .filter(path -> path.endsWith(".segment") && disk.getFileSize(path) > 0)
-                    .forEach(path -> damageFirstBatch(disk, path));
-            log.read(log.getLogStartOffset(), log.getHighWatermark(), 1 << 20, ReadPriority.CONSUMER, _ -> {});
-            simulation.runForMs(REPAIR_DURATION_MS);
+        if (log != null) {
+            detectDamage(log);
         }
+        simulation.runForMs(REPAIR_DURATION_MS);
         followerDisks.forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
     }
 
-    /** A checksum can locate one flipped bit, but not two. */
-    private static void damageFirstBatch(SimulatedDisk disk, String path) {
-        long bitIndex = (long) BatchHeader.SIZE_BYTES * Byte.SIZE;
-        disk.flipBit(path, bitIndex);
-        disk.flipBit(path, bitIndex + 1);
+    /** Reads near the log end, where the last pass has removed most, and at doubling distances from it. */
+    private static void detectDamage(PartitionLog log) {
+        long endOffset = log.getHighWatermark();
+        for (long distance = 1; endOffset - distance >= log.getLogStartOffset(); distance *= 2) {
+            log.read(endOffset - distance, endOffset, 1, ReadPriority.CONSUMER, _ -> {});
+        }
+    }
+
+    /** A repair takes only those batches from another replica that it cannot salvage. */
+    private static void damageEveryBatch(SimulatedDisk disk, String path) {
+        for (long position = 0; position < disk.getFileSize(path); position += BatchHeader.SIZE_BYTES / 2) {
+            disk.flipBit(path, position * Byte.SIZE);
+        }
     }
 }
