@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 
 /** A ZIP file with the data directory of every node of a cluster, and the content that clients must find in it. */
 final class ClusterArchive {
@@ -38,6 +39,14 @@ final class ClusterArchive {
                         zip.getPath("node-" + node.id()), cluster.getDirectory().getDataDirectory(node.id()));
             }
             return new ObjectMapper().readValue(Files.readAllBytes(zip.getPath(CONTENT_FILE)), ExpectedContent.class);
+        }
+    }
+
+    static long countExtents(Path archive) throws IOException {
+        try (ZipFile zip = new ZipFile(archive.toFile())) {
+            return zip.stream()
+                    .filter(entry -> entry.getName().endsWith(".extent"))
+                    .count();
         }
     }
 

@@ -71,6 +71,10 @@ class DataCompatibilityTest {
         LocalCluster cluster = FIXTURE.getCluster();
         StockClients clients = FIXTURE.getClients();
         ExpectedContent expected = ClusterArchive.restoreArchive(archive, cluster);
+        // A restored directory is read in full, so assertNoRepair also covers the index entries of the extents.
+        assertThat(ClusterArchive.countExtents(archive))
+                .isGreaterThanOrEqualTo(cluster.getSpec().brokerCount());
+        assertThat(expected.records()).containsKey(SampleData.LARGE_TOPIC);
         cluster.startCluster();
         cluster.waitUntilHealthy();
 
