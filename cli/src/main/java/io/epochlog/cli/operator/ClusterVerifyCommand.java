@@ -137,7 +137,13 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
     /** Returns the results by partition index. Fails if the deletion of {@code topic} left them incomplete and without a difference. */
     private static List<PartitionVerifier.Result> verifyPartitions(ClusterView cluster, Topic topic) {
         var replicasByPartition = cluster.fetchReplicas(topic, ClusterView.selectPartitions(topic, null));
-        IntFunction<OffsetGaps> gaps = cluster.fetchGaps(topic.name());
+        // Brokers before 0.4.0 omit the gaps from a topic's state, and those of 0.1.0 do not know DescribeGaps.
+        boolean mayFollowOmittedGap = replicasByPartition.values().stream()
+                .flatMap(replicas -> replicas.values().stream())
+                .anyMatch(replica -> replica.highWatermark() >= Integer.MAX_VALUE);
+        IntFunction<OffsetGaps> gaps = mayFollowOmittedGap
+                ? cluster.fetchGaps(topic.name())
+                : index -> topic.partitions().get(index).getGaps();
         List<PartitionVerifier.Result> results = new ArrayList<>();
         replicasByPartition.forEach((index, replicas) -> results.add(new PartitionVerifier(
                         cluster,
