@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.systemtests.faults.ClusterControl;
+import io.epochlog.systemtests.faults.ReplicaProbe;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.ExternalPrograms;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -104,7 +107,10 @@ class ConsumerGroupTest {
         String groupId = "compaction";
         String topic = clients.createTopic(groupId, 51);
         Map<TopicPartition, OffsetAndMetadata> expected = new HashMap<>();
-        expected.put(new TopicPartition(topic, 50), new OffsetAndMetadata(7, Optional.of(0), "committed once"));
+        TopicPartition lastPartition = new TopicPartition(topic, 50);
+        expected.put(
+                lastPartition,
+                new OffsetAndMetadata(7, Optional.of(fetchLeaderEpoch(lastPartition)), "committed once"));
         try (KafkaConsumer<String, String> consumer = createMember(groupId, "classic")) {
             consumer.commitSync(expected);
             for (int offset = 0; offset < 60; offset++) {
@@ -116,9 +122,15 @@ class ConsumerGroupTest {
                 expected.putAll(offsets);
             }
         }
-        TopicPartition offsetsPartition =
-                new TopicPartition("__consumer_offsets", Math.floorMod(groupId.hashCode(), OFFSETS_PARTITION_COUNT));
-        assertThat(clients.waitForLogStart(offsetsPartition, 1)).isPositive();
+        // ListOffsets states 0 as the earliest offset of this topic.
+        try (ReplicaProbe coordinator = new ReplicaProbe(
+                cluster.getNode(describeGroup(groupId).coordinator().id()),
+                "__consumer_offsets",
+                Math.floorMod(groupId.hashCode(), OFFSETS_PARTITION_COUNT))) {
+            ClusterControl.waitUntil(
+                    "the offsets log is compacted",
+                    () -> coordinator.fetchState().logStartOffset() > 0);
+        }
         for (int round = 0; round < 2; round++) {
             int coordinatorId = describeGroup(groupId).coordinator().id();
             cluster.killNode(coordinatorId);
@@ -170,6 +182,16 @@ class ConsumerGroupTest {
                     .extracting(GroupListing::groupId)
                     .doesNotContain(groupId);
             assertThat(fetchOffsets(groupId)).isEmpty();
+        }
+    }
+
+    private int fetchLeaderEpoch(TopicPartition partition) throws Exception {
+        try (Admin admin = clients.createAdmin()) {
+            return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                    .partitionResult(partition)
+                    .get()
+                    .leaderEpoch()
+                    .orElseThrow();
         }
     }
 

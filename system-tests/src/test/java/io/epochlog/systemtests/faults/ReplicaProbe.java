@@ -11,20 +11,24 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Reads one broker's replica of a topic's partition 0 over an open connection. Unlike {@code partition describe}, it
+ * Reads one broker's replica of a partition over an open connection. Unlike {@code partition describe}, it
  * takes under a millisecond and never waits for another broker. Confined to the test's thread.
  */
-final class ReplicaProbe implements AutoCloseable {
+public final class ReplicaProbe implements AutoCloseable {
     private final WireClient client;
     private final PartitionId partitionId;
 
     ReplicaProbe(NodeSpec broker, String topic) throws IOException {
-        client = new WireClient(broker.host(), Objects.requireNonNull(broker.kafkaPort()));
-        var response = (OperatorResponse.TopicState) client.callOperator(new OperatorRequest.DescribeTopic(topic));
-        partitionId = new PartitionId(response.topic().id(), 0);
+        this(broker, topic, 0);
     }
 
-    ReplicaState fetchState() {
+    public ReplicaProbe(NodeSpec broker, String topic, int partitionIndex) throws IOException {
+        client = new WireClient(broker.host(), Objects.requireNonNull(broker.kafkaPort()));
+        var response = (OperatorResponse.TopicState) client.callOperator(new OperatorRequest.DescribeTopic(topic));
+        partitionId = new PartitionId(response.topic().id(), partitionIndex);
+    }
+
+    public ReplicaState fetchState() {
         var response = (OperatorResponse.Replicas)
                 client.callOperator(new OperatorRequest.DescribeReplicas(List.of(partitionId)));
         return response.replicas().getFirst();
