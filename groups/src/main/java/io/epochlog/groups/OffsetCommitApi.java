@@ -145,14 +145,19 @@ final class OffsetCommitApi {
 
     /**
      * R12: a position in a deleted topic equals its successor's first offset, and tools compute the lag by subtraction. A consumer
-     * that resumed with a deleted topic's epoch would be sent back to the first offset.
+     * that resumed with a deleted topic's epoch would be sent back to the first offset. After a DeleteRecords the log start offset
+     * is stored, because the first offset is out of range, and {@code auto.offset.reset=latest} would skip the remaining records.
      */
     private static void translatePredecessorPositions(TopicCatalog topics, OffsetChange commit) {
         TopicMetadata topic = topics.topicMetadata(commit.topicId()).orElseThrow();
         OffsetGaps gaps = topics.getGaps(topic.name(), 0);
+        long firstOffset = gaps.getFirstOffset();
         int firstEpoch = topics.getFirstEpoch(topic);
         commit.offsets().replaceAll(entry -> {
-            long offset = entry.offset() < 0 ? entry.offset() : Math.max(entry.offset(), gaps.getFirstOffset());
+            boolean isInPredecessor = firstOffset > 0 && entry.offset() >= 0 && entry.offset() <= firstOffset;
+            long offset = isInPredecessor
+                    ? Math.max(firstOffset, topics.getStartOffset(topic.id(), entry.partitionIndex()))
+                    : entry.offset();
             int epoch = entry.leaderEpoch();
             return offset > entry.offset() || (epoch >= 0 && (epoch < firstEpoch || gaps.isPredecessorEpoch(epoch)))
                     ? new CommittedOffset(

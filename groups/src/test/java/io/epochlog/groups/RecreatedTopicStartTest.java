@@ -75,31 +75,38 @@ class RecreatedTopicStartTest {
         assertGroupResumesAtLogStartOffset();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void storesLogStartOffsetForEagerMemberAfterRecordDeletion() {
-        assertCommitStoresLogStartOffset("range", NO_EPOCH);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void storesLogStartOffsetForCooperativeMemberAfterRecordDeletion() {
-        assertCommitStoresLogStartOffset("cooperative-sticky", FIRST_EPOCH);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
-    void storesLogStartOffsetForKip848MemberAfterRecordDeletion() {
-        assertCommitStoresLogStartOffset(KIP848, FIRST_EPOCH);
-    }
-
-    private void assertCommitStoresLogStartOffset(String protocolName, int leaderEpoch) {
+    /** The deleted topic ended at {@link #FIRST_OFFSET}. */
+    @ParameterizedTest
+    @ValueSource(strings = {"range", "cooperative-sticky", KIP848})
+    void storesLogStartOffsetAfterRecordDeletion(String protocolName) {
         joinGroup(protocolName);
         recreateTopic();
         deleteRecords();
-        commitOffset(100, leaderEpoch);
 
-        assertGroupResumesAtLogStartOffset();
+        for (long offset : List.of(0L, 100L, FIRST_OFFSET)) {
+            for (int leaderEpoch : List.of(NO_EPOCH, FIRST_EPOCH - 1, FIRST_EPOCH)) {
+                commitOffset(offset, leaderEpoch);
+                assertGroupResumesAtLogStartOffset();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {FIRST_OFFSET + 1, LOG_START_OFFSET + 1})
+    void storesPositionInNewTopicUnchangedAfterRecordDeletion(long offset) {
+        recreateTopic();
+        deleteRecords();
+        commitOffset(offset, FIRST_EPOCH);
+
+        assertThat(client.fetchOffsets()).containsExactly(offset);
+    }
+
+    @Test
+    void storesOffsetZeroUnchangedInTopicWithoutPredecessor() {
+        deleteRecords();
+        commitOffset(0, NO_EPOCH);
+
+        assertThat(client.fetchOffsets()).containsExactly(0L);
     }
 
     private void assertGroupResumesAtLogStartOffset() {
