@@ -60,6 +60,7 @@ final class ActiveController {
     private final WriteFencing fencing;
     private final UnconfirmedBrokers unconfirmedBrokers;
     private final RollbackGuard rollbackGuard;
+    private final RetentionTimeSource retentionTime;
     private final long activationId;
     private final Runnable barrierTrigger;
     private final Runnable maintenanceTrigger;
@@ -113,6 +114,7 @@ final class ActiveController {
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         loadBalancer = new LoadBalancer(elections, detector, metrics, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
+        retentionTime = new RetentionTimeSource(runtime.loop());
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         fencing = new WriteFencing(reports, detector, exitMonitor);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
@@ -129,6 +131,7 @@ final class ActiveController {
         maintenanceTrigger = queue.createTrigger(batch -> {
             membership.runMaintenance(batch);
             topicIdRetirement.runRound(batch);
+            retentionTime.runRound(batch);
         });
         balanceTrigger = queue.createTrigger(batch -> {
             balancer.runRound(batch);
@@ -156,6 +159,7 @@ final class ActiveController {
             if (allControllersRestarted) {
                 unconfirmedBrokers.recordRestart(batch);
             }
+            retentionTime.runRound(batch);
             batch.addCommitCallback(onCommitted);
         });
     }
@@ -212,6 +216,10 @@ final class ActiveController {
 
     FeatureUpgrade getUpgrade() {
         return upgrade;
+    }
+
+    RetentionTimeSource getRetentionTime() {
+        return retentionTime;
     }
 
     boolean isVoter(int nodeId) {
@@ -343,6 +351,10 @@ final class ActiveController {
             case ControllerRequest.AlterClusterSettings alter -> topics.alterClusterSettings(batch, alter);
             case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
+            case ControllerRequest.ExpireRecords expire -> {
+                retentionTime.checkElapsed(expire.timeMs());
+                expire.expiries().forEach(expiry -> topics.expireRecords(batch, expiry));
+            }
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
             case ControllerRequest.FinalizeUpgrade _ -> finalizeUpgrade(batch);
             case ControllerRequest.AddControllers add ->

@@ -124,7 +124,7 @@ final class BarrierTracker {
                                         broker.identity().incarnation()));
     }
 
-    private static boolean hasLiveMajority(MetadataImage image) {
+    static boolean hasLiveMajority(MetadataImage image) {
         return image.getHistory().quorum().hasMajority(brokerId -> isLive(image, brokerId));
     }
 

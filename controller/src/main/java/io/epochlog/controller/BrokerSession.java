@@ -9,6 +9,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.metadata.control.RetentionTimeSample;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.PeerConnection;
 import java.nio.ByteBuffer;
@@ -73,6 +74,11 @@ final class BrokerSession {
             case BrokerMessage.ReportLoad(LoadReport report) -> {
                 if (identity != null) {
                     controller.getLoadBalancer().recordReport(identity, report);
+                }
+            }
+            case BrokerMessage.ReportWallClock(long timeMs) -> {
+                if (identity != null) {
+                    controller.getRetentionTime().recordWallClock(identity, timeMs);
                 }
             }
             case BrokerMessage.ReportFollowers(FollowerReport report) -> handleFollowerReport(report);
@@ -175,7 +181,13 @@ final class BrokerSession {
         // R10: the confirmation must end before this broker can time out.
         long maxValidityMs = controller.getSettings().failureDetection().sessionTimeoutMs() * 4 / 5;
         long confirmedMs = heartbeat.sentMs() - Math.max(0, ControllerChannel.RECENT_CONFIRMATION_MS - maxValidityMs);
-        sendMessage(new ControllerMessage.HeartbeatAck(confirmedMs, image.getIndex()));
+        RetentionTimeSample retentionTime = image.getRetentionCheckpoint().inUse()
+                ? new RetentionTimeSample(
+                        activationIndex,
+                        heartbeat.sentMs(),
+                        controller.getRetentionTime().getTimeMs())
+                : null;
+        sendMessage(new ControllerMessage.HeartbeatAck(confirmedMs, image.getIndex(), retentionTime));
     }
 
     private void handleFollowerReport(FollowerReport report) {

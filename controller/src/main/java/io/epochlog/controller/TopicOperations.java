@@ -224,6 +224,18 @@ final class TopicOperations {
         }
     }
 
+    /** Ignores an expiry whose epoch, limits or protected groups are outdated. */
+    void expireRecords(WriteBatch batch, ControllerRequest.Expiry expiry) {
+        batch.runAtomically(() -> {
+            Topic topic = RequestException.requireTopic(
+                    batch.getImage(), expiry.deletion().partitionId().topicId());
+            if (expiry.hasLimitsOf(topic.config())) {
+                deleteRecords(batch, expiry.deletion());
+            }
+            return new ControllerReply.Success();
+        });
+    }
+
     private List<List<Integer>> assignPartitions(
             WriteBatch batch, int firstIndex, int count, int replicationFactor, List<List<Integer>> manual) {
         if (count < 1 || count > MAX_PARTITIONS_PER_REQUEST) {

@@ -27,7 +27,8 @@ public final class MetadataImage {
             DEFAULT_REASSIGNMENT_THROTTLE,
             ClusterSettings.DEFAULTS,
             FeatureVersion.V1,
-            MetadataHistory.EMPTY);
+            MetadataHistory.EMPTY,
+            new MetadataRecord.SetRetentionCheckpoint(0, false));
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -40,6 +41,7 @@ public final class MetadataImage {
     private final ClusterSettings clusterSettings;
     private final int featureVersion;
     private final MetadataHistory history;
+    private final MetadataRecord.SetRetentionCheckpoint retentionCheckpoint;
 
     private MetadataImage(
             long index,
@@ -52,7 +54,8 @@ public final class MetadataImage {
             long reassignmentThrottle,
             ClusterSettings clusterSettings,
             int featureVersion,
-            MetadataHistory history) {
+            MetadataHistory history,
+            MetadataRecord.SetRetentionCheckpoint retentionCheckpoint) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
@@ -64,6 +67,7 @@ public final class MetadataImage {
         this.clusterSettings = clusterSettings;
         this.featureVersion = featureVersion;
         this.history = history;
+        this.retentionCheckpoint = retentionCheckpoint;
     }
 
     public long getIndex() {
@@ -81,6 +85,10 @@ public final class MetadataImage {
 
     public MetadataHistory getHistory() {
         return history;
+    }
+
+    public MetadataRecord.SetRetentionCheckpoint getRetentionCheckpoint() {
+        return retentionCheckpoint;
     }
 
     /** Returns 0 unless the metadata was recovered from the brokers. */
@@ -196,6 +204,7 @@ public final class MetadataImage {
         ClusterSettings newSettings = clusterSettings;
         int newFeatureVersion = featureVersion;
         MetadataHistory newHistory = history;
+        MetadataRecord.SetRetentionCheckpoint newCheckpoint = retentionCheckpoint;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
@@ -203,6 +212,7 @@ public final class MetadataImage {
                 case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
                 case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
                 case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
+                case MetadataRecord.SetRetentionCheckpoint checkpoint -> newCheckpoint = checkpoint;
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
                 case MetadataRecord.SetClusterSettings(ClusterSettings settings) -> {
                     newSettings = settings;
@@ -264,7 +274,8 @@ public final class MetadataImage {
                 newThrottle,
                 newSettings,
                 newFeatureVersion,
-                newHistory);
+                newHistory,
+                newCheckpoint);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -281,6 +292,9 @@ public final class MetadataImage {
         }
         if (!clusterSettings.overrides().isEmpty()) {
             records.add(new MetadataRecord.SetClusterSettings(clusterSettings));
+        }
+        if (retentionCheckpoint.timeMs() > 0) {
+            records.add(retentionCheckpoint);
         }
         history.addRecords(records);
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));

@@ -119,4 +119,13 @@ public sealed interface MetadataRecord {
     @WireTag(620)
     @Since(4)
     record SetDecoySecret(UUID secret) implements MetadataRecord {}
+
+    /**
+     * R11: the retention time at which a recovery resumes, or 0 while the brokers' wall clocks decide the age of records.
+     *
+     * @param inUse whether leaders stamp by the retention time, which they do only once no recovery can undo its beginning
+     */
+    @WireTag(560)
+    @Since(4)
+    record SetRetentionCheckpoint(long timeMs, boolean inUse) implements MetadataRecord {}
 }

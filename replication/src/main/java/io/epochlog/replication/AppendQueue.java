@@ -120,7 +120,7 @@ final class AppendQueue {
         if (!leader.isServing()
                 || !leader.isStarted()
                 || !leader.hasEnoughReplicas()
-                || !context.medianClock().isReady()
+                || !context.retentionClock().isReady()
                 || context.store().isReserveExhausted()) {
             callback.handleResult(Status.NOT_ENOUGH_REPLICAS, -1, false);
             return;
@@ -129,7 +129,7 @@ final class AppendQueue {
         leader.fillOffsetGap();
         long offset = leader.getLog().getLogEndOffset();
         writeBatch(
-                TransactionBatches.createMarker(producerId, producerEpoch, committed, context.getAppendTimeMs()),
+                TransactionBatches.createMarker(producerId, producerEpoch, committed, context.getMarkerTimestampMs()),
                 nowMs);
         acknowledgements
                 .addNode(callback, BatchHeader.NO_PRODUCER_ID, offset + 1, nowMs)
@@ -277,7 +277,7 @@ final class AppendQueue {
     private void writeBatch(ByteBuffer batch, long nowMs) {
         PartitionLog log = leader.getLog();
         BatchHeader.assignPosition(batch, batch.position(), log.getLogEndOffset(), leader.getEpoch());
-        log.append(batch, context.medianClock().createStampMs(log));
+        log.append(batch, context.retentionClock().createStampMs(log));
         context.metrics().appendedRecords.add(BatchHeader.getOffsetCount(batch, batch.position()));
         leader.handleAppend(batch.remaining(), nowMs);
     }

@@ -1,6 +1,8 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.storage.CompactionState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,17 +12,15 @@ import java.util.OptionalLong;
 
 /**
  * Advances the compaction of a broker's leaders. As with {@link RetentionTask}, a round finds what is due, has the controller
- * confirm the settings, and only then acts. Leaders of other topics cost nothing. Confined to the state thread.
+ * confirm the settings and the time, and only then acts. Leaders of other topics cost nothing. Confined to the state thread.
  */
 final class CompactionTask {
     private final ReplicationContext context;
-    private final MetadataRefresher refresher;
     private final Map<Leader, LeaderCompaction> compactions = new LinkedHashMap<>();
     private boolean confirming;
 
-    CompactionTask(ReplicationContext context, MetadataRefresher refresher) {
+    CompactionTask(ReplicationContext context) {
         this.context = context;
-        this.refresher = refresher;
     }
 
     /** Call when the leader's epoch starts, and when its settings change afterwards. */
@@ -46,7 +46,7 @@ final class CompactionTask {
     }
 
     void runRound() {
-        OptionalLong nowMs = context.medianClock().findExpiryTimeMs();
+        OptionalLong nowMs = context.retentionClock().findExpiryTimeMs();
         if (confirming || nowMs.isEmpty()) {
             return;
         }
@@ -56,13 +56,15 @@ final class CompactionTask {
                 .toList();
         if (!changes.isEmpty()) {
             confirming = true;
+            ControllerRequest confirmation = new ControllerRequest.ExpireRecords(nowMs.getAsLong(), List.of());
             context.controller()
-                    .awaitStableMetadata(() -> refresher.refreshMetadata(confirmed -> {
-                        confirming = false;
-                        if (confirmed) {
-                            changes.forEach(Runnable::run);
-                        }
-                    }));
+                    .awaitStableMetadata(() -> context.controller()
+                            .sendRequest(confirmation, RetentionTask.REQUEST_TIMEOUT_MS, reply -> {
+                                confirming = false;
+                                if (reply instanceof ControllerReply.Success) {
+                                    changes.forEach(Runnable::run);
+                                }
+                            }));
         }
     }
 

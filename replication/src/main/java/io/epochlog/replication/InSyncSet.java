@@ -193,6 +193,10 @@ final class InSyncSet {
         return follower;
     }
 
+    boolean hasFullFollower() {
+        return followers.stream().anyMatch(FollowerProgress::isDiskFull);
+    }
+
     boolean hasBackloggedMember() {
         for (int index = 0; index < followers.size(); index++) {
             if (followers.get(index).isBacklogged()) {
@@ -228,25 +232,6 @@ final class InSyncSet {
                 subscription.requestBounds();
             }
         }
-    }
-
-    void sendLogStart() {
-        for (FollowerProgress follower : followers) {
-            Subscription subscription = follower.getSubscription();
-            if (subscription != null) {
-                subscription.sendLogStart();
-            }
-        }
-    }
-
-    /** Returns whether every connected follower, and every live required one, has synced the last {@link #sendLogStart}. */
-    boolean isLogStartDurable() {
-        return followers.stream().allMatch(follower -> {
-            Subscription subscription = follower.getSubscription();
-            return subscription == null
-                    ? !(follower.isRequired() && context.controller().getImage().isLive(follower.getIdentity()))
-                    : subscription.isLogStartDurable();
-        });
     }
 
     /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */

@@ -31,9 +31,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     /** Metadata usually follows a follower's news within this time, and lets the refusals name the new leader. */
     private static final long FENCING_DELAY_MS = 20;
 
-    /** A follower whose WAL has no space delays an expiry by at most this, so that it still frees space. */
-    private static final long EXPIRY_TIMEOUT_MS = 5_000;
-
     private final LeaderSet leaderSet;
     private final ReplicationContext context;
     private final PartitionLog log;
@@ -54,11 +51,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
     private long minLogStartOffset;
-
-    /** The log start of a confirmed expiry that the followers apply before this leader does, or 0. */
-    private long pendingLogStartOffset;
-
-    private long expiryDeadlineMs;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long lastAppendMs;
     private boolean started;
@@ -149,6 +141,11 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     @Override
     public long getMaxValidTimestampMs() {
         return limits.getMaxTimestampMs(context.getAppendTimeMs());
+    }
+
+    @Override
+    public long getRetentionTimeMs() {
+        return context.retentionClock().getUpperBoundMs();
     }
 
     @Override
@@ -308,10 +305,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     public void close(int knownEpoch) {
         if (!ended) {
             ended = true;
-            if (pendingLogStartOffset > 0 && knownEpoch > epoch) {
-                // The successor may have applied this confirmed expiry, and may return the leadership.
-                log.advanceLogStart(getPendingExpiryOffset());
-            }
             log.setDurabilityListener(null);
             leaderSet.removeLeader(this);
             isr.close();
@@ -353,6 +346,10 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
                 : context.store().isDiskFull());
     }
 
+    boolean hasFullFollower() {
+        return isr.hasFullFollower();
+    }
+
     void reportFullDisk() {
         electionRequests.reportFullDisk();
     }
@@ -366,9 +363,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
      * only in favor of a later copy, so its follower must hold that copy first.
      */
     long getLogStartForFollower(long followerOffset) {
-        return internal && followerOffset < logStartBarrier
-                ? 0
-                : Math.max(log.getLogStartOffset(), pendingLogStartOffset);
+        return internal && followerOffset < logStartBarrier ? 0 : log.getLogStartOffset();
     }
 
     /**
@@ -383,24 +378,11 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
         return state != null && state.requiresQuarantine(followerEpoch);
     }
 
-    /**
-     * R11: deletes the records below {@code offset} on the followers first, so that no successor serves records that this leader
-     * has reported as expired. Ignored while an earlier expiry is pending.
-     */
-    void expireRecords(long offset) {
-        if (!ended && pendingLogStartOffset == 0 && offset > log.getLogStartOffset()) {
-            pendingLogStartOffset = offset;
-            expiryDeadlineMs = context.clock().getActiveMs() + EXPIRY_TIMEOUT_MS;
-            isr.sendLogStart();
-            startWatching();
-        }
-    }
-
-    /** Returns whether appends must wait, because the local disk or an ISR member's is behind, or for a peer's clock. */
+    /** Returns whether appends must wait, because the local disk or an ISR member's is behind, or for a clock's first reading. */
     boolean isBacklogged() {
         return context.store().isBacklogged()
                 || isr.hasBackloggedMember()
-                || !context.medianClock().isReady();
+                || !context.retentionClock().isReady();
     }
 
     /** Returns whether a valid batch would be appended now, without a wait. */
@@ -412,7 +394,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     void fillOffsetGap() {
         if (log.getLogEndOffset() < gaps.getMinRecordOffset()) {
             ByteBuffer batches = GapBatches.createBatches(log.getLogEndOffset(), gaps.getMinRecordOffset(), epoch);
-            log.append(batches, context.medianClock().createStampMs(log));
+            log.append(batches, context.retentionClock().createStampMs(log));
             handleAppend(batches.remaining(), context.clock().getActiveMs());
         }
     }
@@ -538,22 +520,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     private void reviewRequests() {
         reviewConfirmation();
         appends.failOverdue();
-        reviewPendingExpiry();
-        setWatched(pendingLogStartOffset > 0
-                || !(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
-    }
-
-    private void reviewPendingExpiry() {
-        if (pendingLogStartOffset > 0
-                && (isr.isLogStartDurable() || context.clock().getActiveMs() >= expiryDeadlineMs)) {
-            long offset = getPendingExpiryOffset();
-            pendingLogStartOffset = 0;
-            advanceLogStart(offset);
-        }
-    }
-
-    private long getPendingExpiryOffset() {
-        return Math.min(pendingLogStartOffset, RetentionTask.findMaxExpiryOffset(log));
+        setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
     }
 
     private void lookUpDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {

@@ -108,7 +108,7 @@ final class LeaderCompaction {
             result = result.raiseHorizon(result.nextHorizon());
         }
         return result.nextHorizon() <= result.horizon() && cleanedOffset > result.horizon()
-                ? result.withNextHorizon(cleanedOffset, context.getAppendTimeMs())
+                ? result.withNextHorizon(cleanedOffset, context.retentionClock().getUpperBoundMs())
                 : result;
     }
 

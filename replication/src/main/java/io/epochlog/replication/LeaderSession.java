@@ -146,16 +146,6 @@ final class LeaderSession {
         sentPositions.addPosition(sentResponseCount + 1, lastFillMs, subscription, epoch, offset);
     }
 
-    /** Requests a response, and returns the value that {@link #getDurableResponseCount} reaches when the follower has synced it. */
-    long requestNumberedResponse() {
-        requestResponse();
-        return sentResponseCount + 1;
-    }
-
-    long getDurableResponseCount() {
-        return durableResponseCount;
-    }
-
     /** Runs {@code onAnswer} once the follower has answered a message that is sent after this call. */
     void sendProbe(Runnable onAnswer) {
         pendingProbes.add(new PendingProbe(sentProbeSequence + 1, onAnswer));
@@ -359,7 +349,7 @@ final class LeaderSession {
         }
     }
 
-    private void requestResponse() {
+    void requestResponse() {
         responseDue = true;
         leaderSet.requestSend();
     }

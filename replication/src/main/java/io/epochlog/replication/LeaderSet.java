@@ -72,7 +72,7 @@ final class LeaderSet {
         refresher = context.refresher();
         retention = new RetentionTask(context, refresher);
         loadReporter = new LoadReporter(context);
-        compaction = new CompactionTask(context, refresher);
+        compaction = new CompactionTask(context);
         CommitCycle cycle = new CommitCycle(
                 context.getLoop(),
                 context.runtime().batchingDelay(),

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * R11: the time by which a leader stamps and expires records. It is the median of the wall clocks of this broker's host
+ * R11: the time against which a leader validates timestamps. Below feature version 4 it also stamps and expires records
+ * (see {@link RetentionClock}), which alone needs provisional stamps and stored jumps. It is the median of the wall clocks of this broker's host
  * and of the hosts that it replicates with, so that one wrong clock neither deletes records early nor keeps them. Of
  * an even number of clocks it stamps by the higher middle one and expires by the lower, so that doubt only keeps
  * records longer. Brokers on one host share a clock, and count once. Confined to the state thread.
@@ -40,6 +41,7 @@ final class MedianClock {
     /** Smaller changes of the median, as from delayed readings, cause no write. */
     private static final long MIN_STORED_JUMP_MS = 5_000;
 
+    private static final long MAX_PRECISE_WIDTH_MS = 60_000;
     private static final int MAX_STORED_JUMP_COUNT = 1_024;
 
     /** A smaller remainder of a corrected jump counts as the duration of the restart. */
@@ -79,6 +81,11 @@ final class MedianClock {
     /** Returns whether a peer has been heard. Appends wait for that, since a stamp from one clock can be too early. */
     boolean isReady() {
         return ready;
+    }
+
+    /** Returns false while the middle two of an even number of clocks disagree. */
+    boolean isPrecise() {
+        return median.upperMs() - median.lowerMs() <= MAX_PRECISE_WIDTH_MS;
     }
 
     /** Returns a time that is not before the true time, unless stamps are provisional. */
@@ -177,7 +184,8 @@ final class MedianClock {
                 .add(sample.offset()));
         median = computeMedian(
                 offsetsByHost.values().stream().map(MedianClock::computeMedian).toList());
-        if (findExpiryTimeMs().isPresent()) {
+        if (findExpiryTimeMs().isPresent()
+                && !imageSource.get().getRetentionCheckpoint().inUse()) {
             long offsetMs = roundUpMs(median.upperMs()) - STAMP_RESOLUTION_MS;
             applyStoredJumps(offsetMs);
             recordOffset(loop.getMonotonicMs(), offsetMs);
@@ -246,7 +254,7 @@ final class MedianClock {
         return newLocalOffset.lowerMs() - localOffset.upperMs() > STAMP_RESOLUTION_MS;
     }
 
-    private static long roundUpMs(long timeMs) {
+    static long roundUpMs(long timeMs) {
         return Math.ceilDiv(timeMs, STAMP_RESOLUTION_MS) * STAMP_RESOLUTION_MS;
     }
 

@@ -5,13 +5,14 @@ import java.util.Deque;
 
 /**
  * R11: lower bounds of the ages of one leader's records, from the times at which it saw them in its log. They expire the records
- * whose stamps are provisional or too late. Confined to the state thread.
+ * whose stamps are provisional or too late: those from wrong wall clocks below feature version 4, and all after them in that log.
+ * Confined to the state thread.
  */
 final class ObservedAges {
     private static final int OBSERVATIONS_PER_RETENTION = 16;
 
-    /** The median moves with the peers' readings, and here only guards against a jump of the monotonic clock. */
-    private static final long MEDIAN_TOLERANCE_MS = 1_000;
+    /** The expiry time moves with the delay of readings, and here only guards against a jump of the monotonic clock. */
+    private static final long EXPIRY_TIME_TOLERANCE_MS = 1_000;
 
     private final Deque<Observation> observations = new ArrayDeque<>(0);
     private long observedOffset;
@@ -21,20 +22,21 @@ final class ObservedAges {
      * Notes {@code highWatermark}, and returns the end of the records that are committed and older than {@code retentionMs}, or 0.
      *
      * @param idleMs a lower bound of the time since the last append
-     * @param medianMs the result of {@link MedianClock#findExpiryTimeMs}
+     * @param expiryTimeMs the result of {@link RetentionClock#findExpiryTimeMs}
      */
-    long updateDueOffset(long highWatermark, long idleMs, long monotonicMs, long medianMs, long retentionMs) {
+    long updateDueOffset(long highWatermark, long idleMs, long monotonicMs, long expiryTimeMs, long retentionMs) {
         // After the clocks were set back, an observation with a future time would block all later ones.
-        if (observations.removeIf(observation -> observation.medianMs() > medianMs + MEDIAN_TOLERANCE_MS)) {
+        if (observations.removeIf(
+                observation -> observation.expiryTimeMs() > expiryTimeMs + EXPIRY_TIME_TOLERANCE_MS)) {
             observedOffset = 0;
         }
         if (highWatermark > observedOffset && monotonicMs - observedMs >= retentionMs / OBSERVATIONS_PER_RETENTION) {
-            observations.add(new Observation(highWatermark, monotonicMs - idleMs, medianMs - idleMs));
+            observations.add(new Observation(highWatermark, monotonicMs - idleMs, expiryTimeMs - idleMs));
             observedOffset = highWatermark;
             observedMs = monotonicMs;
         }
         Observation lastDue = null;
-        while (!observations.isEmpty() && observations.getFirst().isDue(monotonicMs, medianMs, retentionMs)) {
+        while (!observations.isEmpty() && observations.getFirst().isDue(monotonicMs, expiryTimeMs, retentionMs)) {
             lastDue = observations.removeFirst();
         }
         if (lastDue == null) {
@@ -45,10 +47,10 @@ final class ObservedAges {
         return lastDue.highWatermark();
     }
 
-    private record Observation(long highWatermark, long monotonicMs, long medianMs) {
-        boolean isDue(long currentMonotonicMs, long currentMedianMs, long retentionMs) {
+    private record Observation(long highWatermark, long monotonicMs, long expiryTimeMs) {
+        boolean isDue(long currentMonotonicMs, long currentExpiryTimeMs, long retentionMs) {
             return currentMonotonicMs - monotonicMs > retentionMs
-                    && currentMedianMs - medianMs >= retentionMs - MEDIAN_TOLERANCE_MS;
+                    && currentExpiryTimeMs - expiryTimeMs >= retentionMs - EXPIRY_TIME_TOLERANCE_MS;
         }
     }
 }

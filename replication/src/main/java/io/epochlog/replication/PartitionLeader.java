@@ -56,6 +56,9 @@ public interface PartitionLeader {
     /** Returns the highest record timestamp that the topic accepts now. */
     long getMaxValidTimestampMs();
 
+    /** R11: returns an upper bound of the time by which the log's batches age. */
+    long getRetentionTimeMs();
+
     /** Counts a request that this broker serves because it leads this offsets partition. */
     void recordCoordinatorRequest();
 

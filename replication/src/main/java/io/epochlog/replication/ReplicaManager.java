@@ -35,6 +35,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final LogStore store;
     private final ActiveClock clock;
     private final MedianClock medianClock;
+    private final RetentionClock retentionClock;
     private final ReplicationMetrics metrics;
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
     private final PlannedLosses plannedLosses;
@@ -54,6 +55,7 @@ public final class ReplicaManager implements LocalReplicas {
         this.store = store;
         clock = new ActiveClock(runtime.loop());
         medianClock = new MedianClock(runtime.loop(), runtime.nodeId(), controller::getImage);
+        retentionClock = new RetentionClock(runtime.loop(), controller, medianClock);
         metrics = new ReplicationMetrics(runtime.metrics());
         plannedLosses = new PlannedLosses(runtime.loop());
         controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
@@ -64,6 +66,7 @@ public final class ReplicaManager implements LocalReplicas {
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
             clock.handleTick();
             medianClock.updateMedian();
+            retentionClock.handleTick();
             runIfServing(ReplicaSet::handleTick);
             reviewConfirmation();
         });
@@ -130,6 +133,7 @@ public final class ReplicaManager implements LocalReplicas {
                         store,
                         clock,
                         medianClock,
+                        retentionClock,
                         proposals,
                         plannedLosses,
                         retentionChannel,

@@ -20,6 +20,7 @@ record ReplicationContext(
         LogStore store,
         ActiveClock clock,
         MedianClock medianClock,
+        RetentionClock retentionClock,
         ProposalSender proposals,
         PlannedLosses plannedLosses,
         RetentionChannel retentionChannel,
@@ -42,6 +43,11 @@ record ReplicationContext(
     /** R11: returns the time against which record timestamps are validated. */
     long getAppendTimeMs() {
         return medianClock.getAppendTimeMs();
+    }
+
+    /** P4: a marker from the future would make each new batch a possible retry once the marker has expired. */
+    long getMarkerTimestampMs() {
+        return Math.min(getAppendTimeMs(), retentionClock.getUpperBoundMs());
     }
 
     /** A stopping broker drains first, and the controller then fails it without any delay. */

@@ -2,6 +2,9 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.storage.GapBatches;
 import io.epochlog.storage.PartitionLog;
 import java.util.ArrayList;
@@ -10,22 +13,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
 
 /**
- * R11: expires the records of a broker's leaders. A broker that was cut off or paused has outdated settings, and its
- * followers would copy its deletion. So each round first finds what is due, then has the controller confirm the
- * metadata, with one request for all partitions, and only then deletes. Confined to the state thread.
+ * R11: finds the records of a broker's leaders that are due, and asks the controller to commit the new log starts. Leaders apply
+ * those like an operator's deletion. Confined to the state thread.
  */
 final class RetentionTask {
+    static final long REQUEST_TIMEOUT_MS = 1_000;
+
     private static final int MAX_SKIPPED_STAMP_COUNT = 256;
+
+    /** A stamp can be ahead of the clock by less without a fault. */
+    private static final long MIN_STAMP_ERROR_MS = 1_000;
 
     /** Each release is a write to the offsets log. */
     private static final long RELEASE_INTERVAL_MS = 5_000;
 
     private final ReplicationContext context;
     private final MetadataRefresher refresher;
-    private final Map<Leader, ObservedAges> leaders = new LinkedHashMap<>();
-    private boolean confirming;
+    private final SequencedMap<Leader, ObservedAges> leaders = new LinkedHashMap<>();
     private long nextReleaseMs;
 
     RetentionTask(ReplicationContext context, MetadataRefresher refresher) {
@@ -43,83 +51,132 @@ final class RetentionTask {
     }
 
     void runRound() {
-        if (confirming) {
+        List<Expiry> expiries = listDueExpiries();
+        if (expiries.isEmpty()) {
             return;
         }
-        List<Expiry> expiries = listDueExpiries();
-        if (!expiries.isEmpty()) {
-            confirming = true;
-            // R16: the settings may be a change that a recovery could still undo.
-            context.controller().awaitStableMetadata(() -> confirmExpiries(expiries));
+        List<Expiry> selected = context.store().isDiskFull()
+                ? expiries
+                : ExpiryPacer.selectExpiries(
+                        expiries,
+                        this::isUrgent,
+                        context.controller().getImage().getBrokers().size());
+        // Partitions are served in rotation.
+        selected.forEach(
+                expiry -> leaders.putLast(expiry.leader(), Objects.requireNonNull(leaders.get(expiry.leader()))));
+        commitExpiries(selected.stream().filter(expiry -> !expiry.isProtected()).toList());
+        List<Expiry> protectedExpiries =
+                selected.stream().filter(Expiry::isProtected).toList();
+        if (!protectedExpiries.isEmpty()) {
+            nextReleaseMs = context.getLoop().getMonotonicMs() + RELEASE_INTERVAL_MS;
+            confirmSettings(protectedExpiries, this::requestReleases);
         }
     }
 
-    private void confirmExpiries(List<Expiry> expiries) {
+    /** A broker that was cut off or paused has outdated settings. */
+    private void confirmSettings(List<Expiry> expiries, Consumer<List<Expiry>> callback) {
         refresher.refreshMetadata(confirmed -> {
-            confirming = false;
             if (confirmed) {
-                expiries.stream()
-                        .filter(expiry -> !expiry.isProtected())
-                        .forEach(expiry -> applyExpiry(expiry, expiry.offset()));
-                requestReleases(expiries.stream()
-                        .filter(expiry -> expiry.isProtected() && expiry.isCurrent())
-                        .toList());
+                callback.accept(expiries.stream().filter(Expiry::isCurrent).toList());
             }
         });
     }
 
     /** A coordinator that does not answer delays only the topics that its groups protect. */
     private void requestReleases(List<Expiry> expiries) {
-        long nowMs = context.getLoop().getMonotonicMs();
-        if (expiries.isEmpty() || nowMs < nextReleaseMs) {
-            return;
-        }
-        nextReleaseMs = nowMs + RELEASE_INTERVAL_MS;
         Map<PartitionId, Long> dueOffsets = new LinkedHashMap<>();
         expiries.forEach(expiry -> dueOffsets.put(expiry.leader().getPartitionId(), expiry.offset()));
         context.retentionChannel()
                 .limitToReleased(
                         dueOffsets,
                         true,
-                        limits -> expiries.forEach(expiry -> applyExpiry(
-                                expiry, limits.getOrDefault(expiry.leader().getPartitionId(), -1L))));
+                        limits -> commitExpiries(expiries.stream()
+                                .map(expiry -> expiry.applyLimit(limits))
+                                .filter(Expiry::isCurrent)
+                                .toList()));
+    }
+
+    /**
+     * Deletion evidence: every protected group has committed its release, and the controller checks the time, the epoch, the limits
+     * and the protected groups in the entry that raises the log start.
+     */
+    private void commitExpiries(List<Expiry> expiries) {
+        if (expiries.isEmpty()) {
+            return;
+        }
+        ControllerRequest request = new ControllerRequest.ExpireRecords(
+                expiries.getFirst().timeMs().orElse(0),
+                expiries.stream().map(Expiry::createRequest).toList());
+        context.controller().sendRequest(request, REQUEST_TIMEOUT_MS, reply -> {
+            if (reply instanceof ControllerReply.Failure failure
+                    && failure.error() == ControllerError.INVALID_REQUEST) {
+                confirmSettings(expiries, this::commitAsDeletions);
+            }
+        });
+    }
+
+    /** For an active controller of a release before 0.4.0. */
+    private void commitAsDeletions(List<Expiry> expiries) {
+        expiries.forEach(expiry ->
+                context.controller().sendRequest(expiry.createRequest().deletion(), REQUEST_TIMEOUT_MS, _ -> {}));
     }
 
     private List<Expiry> listDueExpiries() {
-        OptionalLong nowMs = context.medianClock().findExpiryTimeMs();
+        OptionalLong timeMs = context.retentionClock().findExpiryTimeMs();
+        boolean releaseAllowed = context.getLoop().getMonotonicMs() >= nextReleaseMs;
         List<Expiry> expiries = new ArrayList<>();
-        for (Leader leader : leaders.keySet()) {
-            if (leader.isEpochCommitted()) {
-                TopicConfig config = leader.getConfig();
-                long offset = leader.getLog().findRetentionOffset(0, -1, computeRetainedBytes(leader));
-                if (nowMs.isPresent() && config.getRetentionMs() >= 0) {
-                    offset = Math.max(offset, findOffsetDueByAge(leader, nowMs.getAsLong(), config.getRetentionMs()));
-                }
+        leaders.forEach((leader, observedAges) -> {
+            TopicConfig config = leader.getConfig();
+            if (leader.isEpochCommitted()
+                    && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
+                long offset = Math.max(
+                        findDueOffset(leader.getLog(), timeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
+                        findObservedOffset(leader, observedAges, timeMs));
                 if (offset > leader.getLog().getLogStartOffset()) {
-                    expiries.add(new Expiry(leader, config, offset));
+                    expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
             }
-        }
+        });
         return expiries;
     }
 
-    private long findOffsetDueByAge(Leader leader, long nowMs, long retentionMs) {
-        PartitionLog log = leader.getLog();
-        long steadyMs = context.medianClock().subtractRecentJumpsMs(nowMs, retentionMs);
-        long stampedOffset = findConfirmedEndOffset(log, steadyMs - retentionMs);
-        long observedOffset = Objects.requireNonNull(leaders.get(leader))
-                .updateDueOffset(
-                        log.getHighWatermark(),
-                        leader.getIdleMs(),
-                        context.getLoop().getMonotonicMs(),
-                        nowMs,
-                        retentionMs);
-        return Math.max(stampedOffset, Math.min(observedOffset, findMaxExpiryOffset(log)));
+    private boolean isUrgent(Expiry expiry) {
+        Leader leader = expiry.leader();
+        long overdueOffset = findDueOffset(
+                leader.getLog(),
+                expiry.timeMs(),
+                ExpiryPacer.addTolerance(expiry.config().getRetentionMs()),
+                ExpiryPacer.addTolerance(computeRetainedBytes(leader)));
+        return overdueOffset > leader.getLog().getLogStartOffset() || leader.hasFullFollower();
     }
 
-    /** {@code log} keeps its start while a follower copies the snapshot there. */
-    static long findMaxExpiryOffset(PartitionLog log) {
-        return log.findRetentionOffset(Long.MAX_VALUE, 0, -1);
+    private long findDueOffset(PartitionLog log, OptionalLong timeMs, long retentionMs, long retentionBytes) {
+        long offset = log.findRetentionOffset(0, -1, retentionBytes);
+        return timeMs.isEmpty() || retentionMs < 0
+                ? offset
+                : Math.max(
+                        offset,
+                        findConfirmedEndOffset(
+                                log, context.retentionClock().computeMaxStampMs(timeMs.getAsLong(), retentionMs)));
+    }
+
+    /** Returns 0 unless the log's last stamp is provisional or in the future. */
+    private long findObservedOffset(Leader leader, ObservedAges observedAges, OptionalLong timeMs) {
+        PartitionLog log = leader.getLog();
+        long lastStampMs = log.findLastAppendTimeMs(Long.MAX_VALUE);
+        boolean stampUsable = !MedianClock.isProvisional(lastStampMs)
+                && lastStampMs - context.retentionClock().getUpperBoundMs() < MIN_STAMP_ERROR_MS;
+        if (stampUsable || timeMs.isEmpty() || leader.getConfig().getRetentionMs() < 0) {
+            return 0;
+        }
+        long offset = observedAges.updateDueOffset(
+                log.getHighWatermark(),
+                leader.getIdleMs(),
+                context.getLoop().getMonotonicMs(),
+                timeMs.getAsLong(),
+                leader.getConfig().getRetentionMs());
+        // The log keeps its start while a follower copies the snapshot there.
+        return Math.min(offset, log.findRetentionOffset(Long.MAX_VALUE, 0, -1));
     }
 
     /** Returns the end of the last batch with a confirmed stamp of at most {@code maxStampMs}, or 0 if none is found. */
@@ -145,24 +202,28 @@ final class RetentionTask {
         return retentionBytes < 0 ? -1 : Math.min(retentionBytes, Long.MAX_VALUE - gapBytes) + gapBytes;
     }
 
-    /**
-     * Deletion evidence: the image holds everything that was committed before the records were found due, and still has
-     * the same settings and this leader's epoch; a leader whose epoch has ended ignores the call. Every protected group has committed its release of {@code releasedOffset}.
-     */
-    private static void applyExpiry(Expiry expiry, long releasedOffset) {
-        if (expiry.isCurrent()) {
-            expiry.leader().expireRecords(releasedOffset);
-        }
-    }
-
-    /** The records below {@code offset} were due under {@code config}. */
-    private record Expiry(Leader leader, TopicConfig config, long offset) {
+    /** The records below {@code offset} were due under {@code config} at {@code timeMs}. */
+    private record Expiry(Leader leader, TopicConfig config, OptionalLong timeMs, long offset) {
         boolean isProtected() {
             return !config.protectedGroupIds().isEmpty();
         }
 
         boolean isCurrent() {
-            return leader.getConfig().equals(config);
+            return !leader.hasEnded()
+                    && leader.getConfig().equals(config)
+                    && offset > leader.getLog().getLogStartOffset();
+        }
+
+        Expiry applyLimit(Map<PartitionId, Long> releasedOffsets) {
+            return new Expiry(leader, config, timeMs, releasedOffsets.getOrDefault(leader.getPartitionId(), -1L));
+        }
+
+        ControllerRequest.Expiry createRequest() {
+            return new ControllerRequest.Expiry(
+                    new ControllerRequest.DeleteRecords(
+                            leader.getPartitionId(), leader.getEpoch(), offset, false, config.protectedGroupIds()),
+                    config.getRetentionMs(),
+                    config.getRetentionBytes());
         }
     }
 }

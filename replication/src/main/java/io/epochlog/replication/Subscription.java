@@ -36,7 +36,6 @@ final class Subscription extends PrefetchBatch.Target {
     private long queuedLag;
     private long sentHighWatermark;
     private long sentLogStartOffset;
-    private long logStartResponseNumber;
     private long reportedCleanedOffset = -1;
 
     /** A log start that is known to lie inside the batch at the cursor, or -1. */
@@ -196,12 +195,8 @@ final class Subscription extends PrefetchBatch.Target {
         long offset = leader.getLogStartForFollower(cursorOffset);
         if (offset > 0 && offset <= cursorOffset && leader.getConfig().mayHaveExpiredRecords()) {
             addEntry();
-            logStartResponseNumber = session.requestNumberedResponse();
+            session.requestResponse();
         }
-    }
-
-    boolean isLogStartDurable() {
-        return logStartResponseNumber <= session.getDurableResponseCount();
     }
 
     /** Sends the history entries at the cursor, then batches up to the next entry. */

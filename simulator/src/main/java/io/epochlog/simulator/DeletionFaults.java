@@ -30,14 +30,20 @@ final class DeletionFaults {
         wrongClockBrokerId = pickBrokerId();
     }
 
-    void shiftClock(int nodeId, long deltaMs) {
+    /** Once ages are independent of the wall clocks, one jump in three hits every node. */
+    void shiftClocks(int nodeId, long deltaMs) {
+        List<Integer> nodeIds = usesRetentionTime() && deltaMs % 3 == 0 ? cluster.listNodeIds() : List.of(nodeId);
+        nodeIds.forEach(id -> shiftClock(id, deltaMs));
+    }
+
+    private void shiftClock(int nodeId, long deltaMs) {
         simulation.getNode(nodeId).shiftWallClock(deltaMs);
-        if (cluster.getBrokerIds().contains(nodeId)) {
+        if (cluster.getBrokerIds().contains(nodeId) && !usesRetentionTime()) {
             checker.recordWrongClock(nodeId);
         }
     }
 
-    /** Always hits the same broker, so that the run stays within what R11 tolerates. */
+    /** Always hits the same broker, so that the run stays within what R11 tolerates below feature version 4. */
     void shiftOneClockTemporarily() {
         long deltaMs = (random.nextBoolean() ? 1 : -1)
                 * (random.nextBoolean() ? TimeUnit.DAYS.toMillis(1) : random.nextInt(MAX_DURATION_MS));
@@ -63,6 +69,10 @@ final class DeletionFaults {
     void corruptMessages(int nodeId) {
         double rate = random.nextDouble(0.02, 0.4);
         cluster.listNodeIds().forEach(peerId -> simulation.getNetwork().setCorruptionRate(nodeId, peerId, rate));
+    }
+
+    private boolean usesRetentionTime() {
+        return cluster.getImage().getRetentionCheckpoint().inUse();
     }
 
     private int pickBrokerId() {

@@ -176,7 +176,7 @@ final class FaultInjector {
                 deletionFaults.corruptMessages(nodeId);
                 repairLater(network::clearCorruptionRates);
             }
-            case CLOCK_JUMP -> deletionFaults.shiftClock(nodeId, random.nextLong(-100_000, 100_000));
+            case CLOCK_JUMP -> deletionFaults.shiftClocks(nodeId, random.nextLong(-100_000, 100_000));
             case TEMPORARY_CLOCK_JUMP -> deletionFaults.shiftOneClockTemporarily();
             case RETENTION_CHANGE -> changeRetention();
             case DELETED_FILE -> {

@@ -19,6 +19,7 @@ import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
+import io.epochlog.metadata.control.RetentionTimeSample;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
@@ -68,6 +69,7 @@ public final class ControllerClient implements ControllerChannel {
     private final ElectionWaiters electionWaiters;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
+    private Consumer<RetentionTimeSample> retentionTimeListener = _ -> {};
     private Runnable recoveryListener = () -> {};
     private @Nullable UUID directoryClusterId;
     private int sequence;
@@ -190,6 +192,16 @@ public final class ControllerClient implements ControllerChannel {
     @Override
     public void sendLoadReport(LoadReport report) {
         sendAdvisory(new BrokerMessage.ReportLoad(report), FeatureVersion.V4);
+    }
+
+    @Override
+    public void reportWallClock(long timeMs) {
+        sendAdvisory(new BrokerMessage.ReportWallClock(timeMs), FeatureVersion.V4);
+    }
+
+    @Override
+    public void setRetentionTimeListener(Consumer<RetentionTimeSample> listener) {
+        retentionTimeListener = listener;
     }
 
     /** Sends a message that has no answer, if the controller has {@code firstVersion}. */
@@ -392,6 +404,9 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     private void handleAck(ControllerMessage.HeartbeatAck ack) {
+        if (ack.retentionTime() != null) {
+            retentionTimeListener.accept(ack.retentionTime());
+        }
         if (fetcher != null) {
             fetcher.raiseTargetIndex(ack.imageIndex());
         }

@@ -106,4 +106,12 @@ public sealed interface BrokerMessage {
     @WireTag(420)
     @Since(4)
     record ReportLoad(LoadReport report) implements BrokerMessage {}
+
+    /**
+     * R11: the time by which the broker expires records, or {@code Long.MAX_VALUE} if its clocks disagree. Repeated from the
+     * finalization until the retention time begins.
+     */
+    @WireTag(560)
+    @Since(4)
+    record ReportWallClock(long timeMs) implements BrokerMessage {}
 }

@@ -3,6 +3,7 @@ package io.epochlog.controller.protocol;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.RetentionTimeSample;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
@@ -59,7 +60,10 @@ public sealed interface ControllerMessage {
 
     /** {@code sentMs} is that of the heartbeat, or earlier if the broker timeout is below 1 s. */
     @WireTag(4)
-    record HeartbeatAck(long sentMs, long imageIndex) implements ControllerMessage {}
+    record HeartbeatAck(
+            long sentMs,
+            long imageIndex,
+            @Since(4) @Nullable RetentionTimeSample retentionTime) implements ControllerMessage {}
 
     /** Images from {@code imageIndex} on reflect the reply. */
     @WireTag(5)

@@ -75,4 +75,9 @@ public sealed interface ControllerRecord {
     @Since(3)
     record PutPendingDeletion(String topicName, UUID topicId, long previousIndex, List<List<BrokerIncarnation>> isrs)
             implements ControllerRecord {}
+
+    /** R11: the retention time at which the next activation resumes. */
+    @WireTag(560)
+    @Since(4)
+    record SetRetentionTime(long timeMs) implements ControllerRecord {}
 }

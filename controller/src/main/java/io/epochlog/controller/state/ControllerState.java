@@ -51,6 +51,7 @@ public final class ControllerState {
     private long lineageBytes;
     private int partitionCount;
     private long nextProducerId;
+    private long retentionTimeMs;
     private int firstEpoch;
 
     /** Restores the result of {@link #encodeSnapshot}. */
@@ -72,6 +73,7 @@ public final class ControllerState {
         copy.partitionCount = partitionCount;
         copy.originalReplicas = originalReplicas;
         copy.nextProducerId = nextProducerId;
+        copy.retentionTimeMs = retentionTimeMs;
         copy.firstEpoch = firstEpoch;
         copy.awaitedBarriers = awaitedBarriers;
         copy.haltReason = haltReason;
@@ -100,6 +102,9 @@ public final class ControllerState {
                 (partitionId, value) -> records.add(new ControllerRecord.PutOriginalReplicas(partitionId, value)));
         records.add(new ControllerRecord.SetNextProducerId(nextProducerId));
         records.add(new ControllerRecord.SetFirstEpoch(firstEpoch));
+        if (retentionTimeMs > 0) {
+            records.add(new ControllerRecord.SetRetentionTime(retentionTimeMs));
+        }
         if (haltReason != null) {
             records.add(new ControllerRecord.Halt(haltReason));
         }
@@ -166,6 +171,11 @@ public final class ControllerState {
         return nextProducerId;
     }
 
+    /** R11: returns the last recorded retention time, or 0 if it has not begun. */
+    public long getRetentionTimeMs() {
+        return Math.max(retentionTimeMs, image.getRetentionCheckpoint().timeMs());
+    }
+
     public int getFirstEpoch() {
         return firstEpoch;
     }
@@ -212,6 +222,7 @@ public final class ControllerState {
             case ControllerRecord.PutWalPosition(int brokerId, WalPosition position) ->
                 walPositions = walPositions.plus(brokerId, position);
             case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
+            case ControllerRecord.SetRetentionTime(long timeMs) -> retentionTimeMs = timeMs;
             case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
             case ControllerRecord.Halt(String reason) -> haltReason = reason;
             case ControllerRecord.SetUnconfirmedBrokers(Set<Integer> brokerIds) -> unconfirmedBrokerIds = brokerIds;

@@ -46,7 +46,7 @@ record SettingsPreview(BrokerContext context, OperatorRequest.PreviewSettings re
 
     private long countRecords(PartitionLeader leader, TopicConfig current, TopicConfig next) {
         PartitionLog log = leader.getLog();
-        long nowMs = context.getLoop().getWallClockMs();
+        long nowMs = leader.getRetentionTimeMs();
         long startOffset = log.findRetentionOffset(nowMs, current.getRetentionMs(), current.getRetentionBytes());
         long endOffset = next.isCompacted() && !current.isCompacted()
                 ? log.getHighWatermark()

@@ -179,11 +179,17 @@ public final class OffsetLookupHandler {
         PartitionLog log = leader.getLog();
         if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-            Runnable answer = () -> onFound.accept(new TimestampLookup.Found(
-                    leader.getEarliestOffset(), -1, log.getEpochHistory().findEpochAt(leader.getEarliestOffset())));
+            Runnable answer = () -> onFound.accept(describeOffset(log, leader.getEarliestOffset()));
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
-            if (!leader.isLogStartCommitted()
-                    || (state != null && state.minLogStartOffset() > log.getLogStartOffset())) {
+            long minOffset = state == null ? 0 : state.minLogStartOffset();
+            if (minOffset > log.getLogStartOffset()
+                    && minOffset <= log.getLogEndOffset()
+                    && context.getImage().getHistory().isStable()) {
+                // A new leader's high watermark, which limits its log start, can still be below the committed log
+                // start.
+                long offset = leader.getGaps().skipBackward(minOffset);
+                confirmLeadership(leader, onError, () -> onFound.accept(describeOffset(log, offset)));
+            } else if (!leader.isLogStartCommitted() || minOffset > log.getLogStartOffset()) {
                 // When its epoch commits, a new leader has replicated its log start and removed the deleted records.
                 confirmHighWatermark(leader, onError, answer);
             } else {
@@ -203,6 +209,10 @@ public final class OffsetLookupHandler {
         } else {
             onError.accept(Errors.UNSUPPORTED_VERSION);
         }
+    }
+
+    private static TimestampLookup.Found describeOffset(PartitionLog log, long offset) {
+        return new TimestampLookup.Found(offset, -1, log.getEpochHistory().findEpochAt(offset));
     }
 
     /** Turns a result into that for {@code read_committed}. */

@@ -41,6 +41,12 @@ public interface ControllerChannel {
     /** Like {@link #sendFollowerReport}. */
     default void sendLoadReport(LoadReport report) {}
 
+    /** R11: tells the controller the latest time at which the retention time may begin. It may be lost. */
+    default void reportWallClock(long timeMs) {}
+
+    /** R11: {@code listener} runs for each answer to a heartbeat, once the retention time is in use. */
+    default void setRetentionTimeListener(Consumer<RetentionTimeSample> listener) {}
+
     /**
      * Sends a request, resending it across controller failovers until {@code timeoutMs} has passed. The callback runs
      * exactly once and, unless the request timed out, only after the image reflects the reply.

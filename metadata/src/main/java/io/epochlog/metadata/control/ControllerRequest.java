@@ -6,6 +6,7 @@ import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.QuotaEntity;
 import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.metadata.TopicConfig;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
@@ -196,4 +197,19 @@ public sealed interface ControllerRequest {
     @Since(4)
     record SetListeners(BrokerIncarnation broker, Map<String, Endpoint> listenerEndpoints)
             implements ControllerRequest {}
+
+    /**
+     * R11: confirms that the retention time has reached {@code timeMs}, and executes those of {@code expiries} that are still valid.
+     * It needs no barrier, and writes only formats of feature version 1.
+     */
+    @WireTag(560)
+    @Since(4)
+    record ExpireRecords(long timeMs, List<Expiry> expiries) implements ControllerRequest {}
+
+    /** A deletion that is due under these limits. */
+    record Expiry(DeleteRecords deletion, long retentionMs, long retentionBytes) {
+        public boolean hasLimitsOf(TopicConfig config) {
+            return retentionMs == config.getRetentionMs() && retentionBytes == config.getRetentionBytes();
+        }
+    }
 }

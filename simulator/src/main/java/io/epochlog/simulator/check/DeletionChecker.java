@@ -44,7 +44,7 @@ public final class DeletionChecker {
         observed.requestedOffset = Math.max(observed.requestedOffset, offset);
     }
 
-    /** R11 tolerates one wrong clock, so ages are not checked in a run with more. */
+    /** Before the retention time begins, R11 tolerates one wrong clock. Ages are not checked in a run that had more by then. */
     public void recordWrongClock(int brokerId) {
         brokerIdsWithWrongClock.add(brokerId);
     }

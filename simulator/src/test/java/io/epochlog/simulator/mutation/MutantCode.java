@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /** Deliberately incorrect code that patched production classes call. */
 public final class MutantCode {
@@ -36,10 +35,6 @@ public final class MutantCode {
     /** Omits the empty epochs at the log end. */
     public static LogPosition getLastRecordPosition(PartitionLog log) {
         return new LogPosition(log.getEpochHistory().findEpochAt(log.getLogEndOffset() - 1), log.getLogEndOffset());
-    }
-
-    public static void confirmWithoutRequest(Object refresher, Consumer<Boolean> callback) {
-        callback.accept(true);
     }
 
     /** Compares offsets before epochs. */

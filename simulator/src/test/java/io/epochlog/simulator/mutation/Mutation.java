@@ -60,8 +60,25 @@ enum Mutation {
             "logEndOffset=0 lacks",
             Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false),
             Patch.overrideResult("controller.Credibility#isProven -> isProvenSince", true)),
-    R11_EXPIRY_WITHOUT_CONFIRMATION(Patch.redirectCall(
-            "replication.RetentionTask#confirmExpiries -> refreshMetadata", "confirmWithoutRequest")),
+    R11_EXPIRY_WITHOUT_CONFIRMATION(
+            "deleted the records below",
+            Patch.overrideResult("controller.TopicOperations#expireRecords -> hasLimitsOf", true)),
+    R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK(
+            "deleted the records below",
+            Patch.renameCall("controller.RetentionTimeSource#getTimeMs -> getMonotonicMs", "getWallClockMs"),
+            Patch.renameCall("controller.RetentionTimeSource#startClock -> getMonotonicMs", "getWallClockMs")),
+    R11_STAMPS_ARE_NOT_EXTRAPOLATED(
+            "deleted the records below",
+            Patch.replaceCall(
+                    "replication.RetentionClock#getUpperBoundMs -> getUpperBoundMs",
+                    (code, call) -> code.invokevirtual(
+                                    call.owner().asSymbol(),
+                                    "findLatestTimeMs",
+                                    MethodTypeDesc.of(ClassDesc.of("java.util.OptionalLong")))
+                            .invokevirtual(
+                                    ClassDesc.of("java.util.OptionalLong"),
+                                    "orElseThrow",
+                                    MethodTypeDesc.of(ConstantDescs.CD_long)))),
     R11_AGE_BY_OWN_CLOCK(
             "deleted the records below",
             Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2()),

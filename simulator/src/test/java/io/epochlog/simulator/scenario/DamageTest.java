@@ -32,11 +32,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios of R14 on a whole cluster. */
 final class DamageTest {
     private static final List<Integer> REPLICA_IDS = List.of(A, B, C);
+
+    /** False for a leader before 0.4.0. */
+    private boolean commitsExpiries = true;
 
     private ClusterScenario scenario = new ClusterScenario(4, List.of(REPLICA_IDS));
 
@@ -100,6 +102,8 @@ final class DamageTest {
         flipBit(A, Scenario.PARTITION_ID, 3);
         scenario.simulation.getNetwork().unblockAllLinks();
         // The first proven member that reports is elected.
+        scenario.cluster.getControllerIds().forEach(scenario.cluster::startNode);
+        scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
         List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 1_000));
         scenario.cluster.startAllNodes();
         // After its cut, A is not credible, and another proven member leads.
@@ -281,18 +285,17 @@ final class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void restartedForcedLeaderRecoversFromLosingItsCopyOfDeletedRecords() {
-        boolean isHealthy = Scenario.runSetUp(() -> {
-            damageOnlyCopyOfRestartedForcedLeader(0);
-            return scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS);
-        });
-        assertThat(isHealthy).isTrue();
+        damageOnlyCopyOfRestartedForcedLeader(0);
+
+        assertThat(scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS))
+                .isTrue();
     }
 
     @ParameterizedTest(name = "damagedOffset={0}")
     @ValueSource(longs = {0, 5})
     void forcedFollowerReplacesLeaderThatLostItsCopyOfDeletedRecords(long damagedOffset) throws IOException {
+        commitsExpiries = false;
         damageOnlyCopyOfRestartedForcedLeader(damagedOffset);
 
         scenario.forceElection(5, B, A);
@@ -336,15 +339,17 @@ final class DamageTest {
         scenario.waitUntil(() -> scenario.isEpochCommitted(B, Scenario.PARTITION_ID));
         scenario.runForMs(1_000);
         scenario.getNode(A).kill();
-        setRetention("1000");
+        commitsExpiries = false;
+        expireRecordsOfSecondBroker();
         scenario.runForMs(5_000);
         assertThat(scenario.getLog(B).getLogStartOffset()).isEqualTo(7);
         setRetention("-1");
         scenario.getNode(B).kill();
         flipBit(A, Scenario.PARTITION_ID, 3);
 
-        scenario.startBrokers(A, B, C);
+        scenario.startBrokers(A);
         scenario.awaitLeader(2, A);
+        scenario.startBrokers(B, C);
         scenario.runForMs(10_000);
 
         assertThat(scenario.getLog(A).getLogStartOffset()).isGreaterThan(3);
@@ -424,6 +429,17 @@ final class DamageTest {
     }
 
     /** Leaves only A running, with records that B and C have deleted. */
+    private void expireRecordsOfSecondBroker() {
+        setRetention(commitsExpiries ? "1000" : String.valueOf(Long.MAX_VALUE));
+        if (!commitsExpiries) {
+            scenario.checker
+                    .getDeletionChecker()
+                    .recordDeletionRequest(Scenario.PARTITION_ID, scenario.getHighWatermark(B));
+            Objects.requireNonNull(scenario.findLeader(B, Scenario.PARTITION_ID))
+                    .advanceLogStart(scenario.getHighWatermark(B));
+        }
+    }
+
     private void expireRecordsWithoutFirstBroker(long killDelayMs) {
         long startOffset = scenario.getHighWatermark(A);
         scenario.getNode(B).pause();
@@ -434,7 +450,7 @@ final class DamageTest {
         scenario.getNode(A).kill();
         scenario.awaitLeader(2, B);
         scenario.commitRecords(B, 4);
-        setRetention("1000");
+        expireRecordsOfSecondBroker();
         scenario.waitUntil(() -> scenario.getLog(C).getLogStartOffset() == startOffset + 8);
         scenario.runForMs(killDelayMs);
         List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());

@@ -7,16 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.PartitionLeader;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leader A expires offsets 0 to 9, and no later leader serves them. */
 final class EarliestOffsetTest {
@@ -53,15 +50,19 @@ final class EarliestOffsetTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 300, 600, 900})
-    void leaderExposesNoExpiryThatADisconnectedMemberLacks(long isolationDelayMs) {
+    void expiryHoldsAfterADisconnectedMemberLeads(long isolationDelayMs) {
         scenario.runForMs(RETENTION_MS - 500 + isolationDelayMs);
         scenario.partitionNode(A, List.of(B));
-
         waitForExpiry();
+        if (scenario.listIsr().contains(B)) {
+            scenario.getNode(A).kill();
+            scenario.awaitLeader(2, B);
+        } else {
+            scenario.getNode(B).kill();
+            scenario.forceElection(2, B, A, C);
+        }
 
-        assertThat(scenario.listIsr())
-                .extracting(brokerId -> scenario.getLog(brokerId).getLogStartOffset())
-                .containsOnly(10L);
+        assertThat(listEarliestOffset(B)).isEqualTo("offset=10");
     }
 
     @Test
@@ -78,15 +79,11 @@ final class EarliestOffsetTest {
     }
 
     @Test
-    void replacedLeaderAppliesTheExpiryThatAFollowerHasApplied() {
+    void noFollowerAppliesAnExpiryBeforeItIsCommitted() {
         scenario.getNode(C).stallLoops("wal", 60_000);
         scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
-        assertThat(scenario.getLog(A).getLogStartOffset()).isZero();
-        PartitionLeader leader = Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID));
 
-        scenario.partitionNode(A, List.of(B, C));
-        scenario.waitUntil(leader::hasEnded);
-
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(10);
         assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(10);
     }
 
@@ -139,32 +136,31 @@ final class EarliestOffsetTest {
     }
 
     @Test
-    void followerThatCannotSyncDelaysTheExpiryOnlyUntilTheTimeout() {
+    void followerThatCannotSyncDelaysNoExpiry() {
         scenario.getNode(C).stallLoops("wal", 60_000);
 
-        scenario.runForMs(RETENTION_MS + 7_000);
+        scenario.runForMs(RETENTION_MS + 2_000);
 
         assertThat(listEarliestOffset(A)).isEqualTo("offset=10");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void expiryHoldsAfterAReplicaThatMissedItIsForcedToLead() {
-        String earliestOffset = Scenario.runSetUp(() -> {
-            scenario.runForMs(1_000);
-            scenario.getNode(C).kill();
-            waitForExpiry();
-            scenario.forceElection(2, C, A, B);
-            return listEarliestOffset(C);
-        });
+        scenario.runForMs(1_000);
+        scenario.getNode(C).kill();
+        waitForExpiry();
+        scenario.forceElection(2, C, A, B);
 
-        assertThat(earliestOffset).isEqualTo("offset=10");
+        assertThat(listEarliestOffset(C)).isEqualTo("offset=10");
     }
 
+    /** A leader before 0.4.0 commits no expiry, and sends it to its followers first. */
     private void electOnlyFollowerWithTheExpiry() {
-        scenario.runForMs(RETENTION_MS - 100);
+        setTopicSetting("retention.ms", Long.MAX_VALUE);
+        scenario.runForMs(RETENTION_MS);
         scenario.partitionNode(C, List.of(A, B));
-        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        scenario.getLog(B).advanceLogStart(10);
         scenario.getNode(A).kill();
         scenario.awaitLeader(2, B);
     }

@@ -11,11 +11,12 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.NodeSettings;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Follower C has missed an expiry, and feature version 1 has not recorded that the topic had a retention limit. */
+/** Follower C has missed an expiry by a leader before 0.4.0, and feature version 1 has not recorded that the topic had a retention limit. */
 final class MissedExpiryTest {
     private static final NodeSettings BASE = NodeSettings.FIXED_LEADERS;
 
@@ -34,7 +35,9 @@ final class MissedExpiryTest {
     void expireRecordsWithoutFollower() {
         commitBatches();
         scenario.getNode(C).kill();
-        setRetentionMs(500);
+        setRetentionMs(Long.MAX_VALUE);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1_000);
+        Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).advanceLogStart(1_000);
         scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 1_000);
         setRetentionMs(-1);
         commitBatches();

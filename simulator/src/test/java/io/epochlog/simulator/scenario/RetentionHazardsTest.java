@@ -5,10 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.control.ControllerReply;
-import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.storage.AppendTime;
 import io.epochlog.storage.PartitionLog;
@@ -16,21 +13,22 @@ import io.epochlog.storage.ReadPriority;
 import io.epochlog.storage.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R11: records expire by the committed settings and the true time. Broker A leads at first. */
-final class RetentionHazardsTest {
-    private static final long RETENTION_MS = 20_000;
-    private static final long DAY_MS = 86_400_000;
+@ParameterizedClass(name = "featureVersion={0}")
+@ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
+final class RetentionHazardsTest extends RetentionTestBase {
+    private final int featureVersion;
 
-    private ClusterScenario scenario = new ClusterScenario();
+    RetentionHazardsTest(int featureVersion) {
+        super(featureVersion);
+        this.featureVersion = featureVersion;
+    }
 
     /** After the longer delay, the records become due while the leader still has its followers' clocks. */
     @ParameterizedTest(name = "isolationDelayMs={0}")
@@ -73,7 +71,8 @@ final class RetentionHazardsTest {
         assertThat(listLogStarts(A, B, C)).containsOnly(0L);
 
         SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
-        scenario.runForMs(8_000);
+        // The retention time stops while no controller is active.
+        scenario.runForMs(8_000 + (featureVersion >= FeatureVersion.V4 ? RETENTION_MS : 0));
 
         assertThat(listLogStarts(A, B, C)).containsOnly(10L);
     }
@@ -164,67 +163,6 @@ final class RetentionHazardsTest {
         assertThat(listLogStarts(A, B, C)).containsOnly(10L);
     }
 
-    /** Release 0.1.0 refuses a data directory that contains {@code metadata/}. */
-    @Test
-    void jumpIsStoredOnlyFromFeatureVersionTwo() {
-        jumpClocksAtFeatureVersionOne();
-        assertThat(scenario.getNode(A).getDisk().listFiles("metadata")).isEmpty();
-
-        assertThat(scenario.callController(A, new ControllerRequest.FinalizeUpgrade()))
-                .isInstanceOf(ControllerReply.Success.class);
-        scenario.runForMs(3_000);
-        restartAllBrokers(0);
-        scenario.runForMs(5_000);
-
-        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void jumpBeforeARestartAtFeatureVersionOneDeletesNothingEarly() {
-        List<Long> logStarts = Scenario.runSetUp(() -> {
-            jumpClocksAtFeatureVersionOne();
-            List.of(A, B, C).forEach(scenario.checker.getDeletionChecker()::recordWrongClock);
-            restartAllBrokers(0);
-            scenario.runForMs(5_000);
-            return listLogStarts(A, B, C);
-        });
-        assertThat(logStarts).containsOnly(0L);
-    }
-
-    @Test
-    void provisionalStampDoesNotKeepEarlierRecords() {
-        scenario.commitRecords(A, 10);
-        scenario.runForMs(1_000);
-        scenario.getNode(A).shiftWallClock(1_000);
-        scenario.commitRecords(A, 10);
-        scenario.runForMs(RETENTION_MS + 1_000);
-        Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).requestNextEpoch();
-        scenario.runForMs(500);
-
-        setRetention(A, RETENTION_MS);
-        scenario.runForMs(2_000);
-
-        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
-    }
-
-    /** The brokers cannot tell this from an outage of one day. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void jumpOfAllClocksDuringARestartDeletesNothingEarly() {
-        List<Long> logStarts = Scenario.runSetUp(() -> {
-            setRetention(A, RETENTION_MS);
-            scenario.commitRecords(A, 10);
-            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
-            List.of(A, B, C).forEach(scenario.checker.getDeletionChecker()::recordWrongClock);
-            shiftAllClocks(DAY_MS);
-            scenario.recoverBrokers(A, B, C);
-            scenario.runForMs(5_000);
-            return listLogStarts(A, B, C);
-        });
-        assertThat(logStarts).containsOnly(0L);
-    }
-
     @Test
     void rebuiltReplicaKeepsTheLeadersStamps() {
         for (int batchCount = 0; batchCount < 200; batchCount++) {
@@ -298,83 +236,6 @@ final class RetentionHazardsTest {
         scenario.runForMs(5_000);
 
         assertThat(listLogStarts(A, B, C)).containsOnly(20L);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void recordsWithLateStampsExpireAlthoughEveryEpochIsShorterThanTheRetention() {
-        List<Long> logStarts = Scenario.runSetUp(() -> {
-            commitWithLateStamp(RETENTION_MS);
-            for (int epochCount = 0; epochCount < 4; epochCount++) {
-                scenario.runForMs(RETENTION_MS / 2);
-                Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID))
-                        .requestNextEpoch();
-            }
-            return listLogStarts(A, B, C);
-        });
-        assertThat(logStarts).containsOnly(10L);
-    }
-
-    private void jumpClocksAtFeatureVersionOne() {
-        NodeSettings base = NodeSettings.FIXED_LEADERS;
-        scenario = new ClusterScenario(
-                3,
-                List.of(List.of(A, B, C)),
-                new NodeSettings(
-                        base.storage(),
-                        base.replication(),
-                        base.kafkaApi(),
-                        base.controller().withInitialFeatureVersion(FeatureVersion.V1),
-                        base.raft()),
-                Map.of());
-        setRetention(A, RETENTION_MS);
-        scenario.commitRecords(A, 10);
-        scenario.runForMs(1_000);
-        shiftAllClocks(DAY_MS);
-        scenario.runForMs(3_000);
-    }
-
-    private void restartAllBrokers(long clockDeltaMs) {
-        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
-        shiftAllClocks(clockDeltaMs);
-        scenario.recoverBrokers(A, B, C);
-    }
-
-    private void shiftAllClocks(long deltaMs) {
-        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).shiftWallClock(deltaMs));
-    }
-
-    private void commitWithLateStamp(long retentionMs) {
-        setRetention(A, retentionMs);
-        scenario.getNode(C).kill();
-        scenario.getNode(B).shiftWallClock(DAY_MS);
-        scenario.runForMs(4_000);
-        scenario.commitRecords(A, 10);
-        scenario.getNode(B).shiftWallClock(-DAY_MS);
-        scenario.recoverBrokers(C);
-    }
-
-    private void assertExpiryAfterRetention(Integer... brokerIds) {
-        scenario.runForMs(RETENTION_MS - 100);
-        assertThat(listLogStarts(brokerIds)).containsOnly(0L);
-        scenario.runForMs(2_000);
-        assertThat(listLogStarts(brokerIds)).containsOnly(10L);
-    }
-
-    private void setRetention(int brokerId, long retentionMs) {
-        setTopicSetting(brokerId, "retention.ms", retentionMs);
-    }
-
-    private void setTopicSetting(int brokerId, String key, long value) {
-        ControllerRequest request = new ControllerRequest.AlterTopicSettings(
-                Scenario.TOPIC_ID, Map.of(key, String.valueOf(value)), List.of(), false);
-        assertThat(scenario.callController(brokerId, request)).isInstanceOf(ControllerReply.Success.class);
-    }
-
-    private List<Long> listLogStarts(Integer... brokerIds) {
-        return Stream.of(brokerIds)
-                .map(brokerId -> scenario.getLog(brokerId).getLogStartOffset())
-                .toList();
     }
 
     /** Returns the stamp of each offset. */

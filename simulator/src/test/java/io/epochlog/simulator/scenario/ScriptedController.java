@@ -43,6 +43,7 @@ final class ScriptedController {
     private final Set<Integer> staleBrokerIds = new HashSet<>();
     private final Map<Integer, String> machineNames = new HashMap<>();
     private final List<PartitionProposal> heldProposals = new ArrayList<>();
+    private final Map<PartitionId, Long> minLogStartOffsets = new HashMap<>();
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean holdingProposals;
     private int lastForcedEpoch = -1;
@@ -114,7 +115,7 @@ final class ScriptedController {
                             null,
                             lastForcedEpoch,
                             -1,
-                            0,
+                            minLogStartOffsets.getOrDefault(partitionId, 0L),
                             List.of())));
         }
         commitRecords(records);
@@ -183,7 +184,7 @@ final class ScriptedController {
                         lastStart,
                         state.lastForcedEpoch(),
                         -1,
-                        0,
+                        minLogStartOffsets.getOrDefault(partitionId, 0L),
                         List.of()))));
     }
 
@@ -227,11 +228,22 @@ final class ScriptedController {
             simulation.scheduleMs(1, () -> proposals.forEach(ScriptedController.this::handleProposal));
         }
 
-        /** Serves only RefreshMetadata, the one request that scripted scenarios cause. */
+        /** Serves only the requests that scripted scenarios cause, like a controller before 0.4.0. */
         @Override
         public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
             if (request instanceof ControllerRequest.AllocateProducerIds) {
                 // Each broker asks at its start, but a scenario's clients choose their own IDs.
+                return;
+            }
+            if (request instanceof ControllerRequest.ExpireRecords) {
+                loop.execute(() -> callback.accept(
+                        new ControllerReply.Failure(ControllerError.INVALID_REQUEST, "unknown request")));
+                return;
+            }
+            if (request instanceof ControllerRequest.DeleteRecords deletion) {
+                PartitionState state = Objects.requireNonNull(image.findPartition(deletion.partitionId()));
+                minLogStartOffsets.put(deletion.partitionId(), deletion.offset());
+                changePartition(deletion.partitionId(), state, state.isr(), state.lastStart());
                 return;
             }
             assertThat(request).isInstanceOf(ControllerRequest.RefreshMetadata.class);

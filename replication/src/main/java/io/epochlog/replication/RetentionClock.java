@@ -1,0 +1,72 @@
+package io.epochlog.replication;
+
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.PartitionLog;
+import java.util.OptionalLong;
+
+/**
+ * R11: the time by which a leader stamps, expires and compacts records. It is the controllers' retention time, or the brokers'
+ * wall clocks in a cluster that has none yet because its feature version is below 4. Confined to the state thread.
+ */
+final class RetentionClock {
+    private final ControllerChannel controller;
+    private final MedianClock wallClock;
+    private final RetentionTimeEstimate estimate;
+
+    RetentionClock(EventLoop loop, ControllerChannel controller, MedianClock wallClock) {
+        this.controller = controller;
+        this.wallClock = wallClock;
+        estimate = new RetentionTimeEstimate(loop);
+        controller.setRetentionTimeListener(estimate::recordSample);
+    }
+
+    /** Returns whether batches can be validated and stamped. Appends wait for that. */
+    boolean isReady() {
+        return wallClock.isReady() && (!usesRetentionTime() || estimate.isReady());
+    }
+
+    /** Returns the stamp for batches that are appended to {@code log} now. */
+    long createStampMs(PartitionLog log) {
+        return usesRetentionTime() ? getUpperBoundMs() : wallClock.createStampMs(log);
+    }
+
+    long getUpperBoundMs() {
+        return usesRetentionTime() && estimate.hasSample()
+                ? MedianClock.roundUpMs(estimate.getUpperBoundMs())
+                : wallClock.getAppendTimeMs();
+    }
+
+    /** Returns a time that has passed, or nothing if none is known. The controller must confirm it before a deletion. */
+    OptionalLong findExpiryTimeMs() {
+        return usesRetentionTime() ? estimate.findLatestTimeMs() : wallClock.findExpiryTimeMs();
+    }
+
+    /** After a finalization, tells the controller the latest time at which the retention time may begin. */
+    void handleTick() {
+        MetadataImage image = controller.getImage();
+        if (image.getFeatureVersion() >= FeatureVersion.V4
+                && image.getRetentionCheckpoint().timeMs() == 0) {
+            long maxRetentionMs = image.getTopics().stream()
+                    .mapToLong(topic -> topic.config().getRetentionMs())
+                    .reduce(0, Math::max);
+            wallClock
+                    .findExpiryTimeMs()
+                    .ifPresent(timeMs -> controller.reportWallClock(
+                            wallClock.isPrecise()
+                                    ? wallClock.subtractRecentJumpsMs(timeMs, maxRetentionMs)
+                                    : Long.MAX_VALUE));
+        }
+    }
+
+    private boolean usesRetentionTime() {
+        return controller.getImage().getRetentionCheckpoint().inUse();
+    }
+
+    /** Returns the highest stamp that has the age {@code ageMs} at {@code expiryTimeMs}. */
+    long computeMaxStampMs(long expiryTimeMs, long ageMs) {
+        return (usesRetentionTime() ? expiryTimeMs : wallClock.subtractRecentJumpsMs(expiryTimeMs, ageMs)) - ageMs;
+    }
+}
