@@ -53,7 +53,6 @@ final class LeaderSession {
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
     private final SentPositions sentPositions = new SentPositions();
     private long sentResponseCount;
-    private long durableResponseCount;
     private long sentProbeSequence;
     private int sentFeatureVersion;
     private final JoinGate joinGate;
@@ -327,7 +326,6 @@ final class LeaderSession {
             throw new MalformedDataException(
                     "durableResponseCount=" + responseCount + " exceeds sentResponseCount=" + sentResponseCount);
         }
-        durableResponseCount = responseCount;
         delayMeter.recordAcknowledgement(responseCount, lastContactMs);
         if (sentPositions.hasPositionWithin(responseCount)
                 && lastContactMs - sentPositions.getOldestSentMs()
