@@ -1,14 +1,18 @@
 # Changed fault tests of 0.4.0
 
-A model that wrote none of the changes read each hunk that removes a line from a test, checker, mutation or workload, from `152311e9` to `d52b3515`,
+A model that wrote none of the changes read each hunk that removes a line from a test, checker, mutation or workload, from `152311e9` to `502b0e28`,
 and the adapted reproduction scripts. The question was whether each is as strict as at `60c2d18`, given the new designs. A verdict is a reading unless it says "run".
-[The merge's own changes](feature-merge.md#tests-that-the-merge-changed) had another reader.
+[The merge's own changes](feature-merge.md#tests-that-the-merge-changed) had another reader. The changes to fencing and lineages were read before they reached main.
+The reader wrote `c05ca372` and `6a262340`, which had no second reader.
 
 ## Weaker
 
 | Change | Verdict |
 |---|---|
-| `RecreatedTopicTest.storesLogStartOffset*` deleted | **A regression of the product.** After a DeleteRecords in a recreated topic, 0.3.3 stored the log start offset. The first offset is out of range, so `latest` skips records. Added as expected failures to `RecreatedTopicStartTest` (run) |
+| `RecreatedTopicTest.storesLogStartOffset*` deleted | **A regression of the product.** After a DeleteRecords in a recreated topic, 0.3.3 stored the log start offset. The first offset is out of range, so `latest` skips records. `6a262340` stores it again, and `RecreatedTopicStartTest` passes (run). A consumer that keeps its position or never commits still skips: a known issue |
+| `LostLineageTest.forcedLeaderKeepsCommittedRecords...`, an expected failure, now passes | **The assertion was reversed; the case is not fixed.** Five committed records still leave the log, and the test requires them in quarantine, as the design prescribes |
+| `nothingExpiresUntilAControllerConfirms...` waits one `retention.ms` longer at version 4 | Weaker for promptness, by design: the retention time stops without a controller |
+| `R11_EXPIRY_WITHOUT_CONFIRMATION` breaks the controller's check | The check moved there. The broker's confirmation remains for protected topics, without a mutation |
 | `BlockedLeaderOperator` empties a damaged leader's disk; `DamageTest` forces an election after a restart at version 1 | Weaker for progress, by design: only a proven member shows that a batch is uncommitted. The safety checks are unchanged |
 | `2466bc08` accepts a refused start | Narrow and justified: only after two flips in `wal/identity`, on the one faulty disk. Seed 729 on `7578e543` also had EIO on `identity`, and passes with the change (run). The guard does not check that a fault hit that first file |
 | `R8_LOST_DISK_STAYS_CREDIBLE` breaks two rules | The simulator no longer shows that credibility alone is needed. With that defect alone, 12 cases of `RecoveryElectionTest` fail (run) |
@@ -21,7 +25,7 @@ and the adapted reproduction scripts. The question was whether each is as strict
 | The merge's `checkNoRecordIsMissed` and `RemovedRecords` | Restored for each record that no pass may remove, which the checker derives from the appended batches |
 | The merge's `checkTruncation` | Restored, except for a log below the horizon that is emptied outside the ISR or after it was reported as lost |
 | The merge's automatic commits in the history recorder | Restored, and a third group added |
-| The merge's `dependsOnCoordinator` | Restored: the 5 s limit covers every client. The simulated clients now refresh their metadata after a disconnect, and without faults stop aborting after 1 s without a commit |
+| The merge's `dependsOnCoordinator` | Restored: the 5 s limit covers every client. But the transactional clients became more favorable: metadata refreshes, fewer backoffs and voluntary aborts, and the watchdog's resets of a paused broker. Their author measured 3 of 400 seeds above 5 s without the last two |
 | The other tests of the old recreation rules | Each requires the first offset instead of a refusal, also before any commit. The coordinator restarts after the history instead of within it |
 | `replacesNegativeOffsetWithZero` deleted | Two successors added to `RecreatedTopicStartTest` (run) |
 | A transactional commit's member epoch had no test | Added to `ProtocolUpgradeTest`; it fails without `translateGeneration` (run) |
@@ -31,4 +35,6 @@ and the adapted reproduction scripts. The question was whether each is as strict
 | Tests of `LogAppendTime`, and of topic deletions below version 4 | Both are refused now, and the refusals are tested |
 | `LargeStoreTest` | The same assertions as at `60c2d18` |
 | Reproductions: one `cluster init`, two repaired set-ups, `InheritedOffset` | The same verdicts; the last also accepts exactly the first offset |
+| `MissedExpiryTest`, `EarliestOffsetTest`, `DamageTest` inject an uncommitted expiry | Only an old leader produces one now; the assertions are the same |
+| `RetentionHazardsTest` split; clock jumps on all nodes; forced elections beside running replicas | Every case remains, and the faults are stricter |
 | All others | New arguments, names and exact offsets |
