@@ -218,7 +218,7 @@ final class ProposalHandler {
         EpochLineage lineage = batch.getState().getLineage(partitionId);
         int absentKeptCount = ABSENT_REPLICA_LINEAGE_FACTOR * lineageEpochCount;
         if (batch.getImage().areAllReplicasInSync(partition)) {
-            // The next absence must begin within the oldest entries.
+            // A departure whose epoch becomes unknown must be within the oldest entries.
             if ((hasNewEntry && lineage.isPruningDue(lineageEpochCount))
                     || lineage.hasMoreUnpinnedEntriesThan(lineageEpochCount * 3 / 2)) {
                 batch.addRecord(new ControllerRecord.PruneLineage(partitionId, lineageEpochCount));
@@ -226,8 +226,11 @@ final class ProposalHandler {
         } else if (hasNewEntry && lineage.isPruningDue(absentKeptCount)) {
             batch.addRecord(new ControllerRecord.PutLineage(
                     partitionId,
-                    lineage.encodeNewestAndOldest(
-                            absentKeptCount, 2 * lineageEpochCount, partition.lastForcedEpoch())));
+                    lineage.encodeWithDepartures(
+                            absentKeptCount,
+                            batch.getState().listDepartureEpochs(partitionId),
+                            2 * lineageEpochCount,
+                            partition.lastForcedEpoch())));
         }
     }
 

@@ -8,6 +8,7 @@ import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 
@@ -47,6 +48,12 @@ public sealed interface ControllerRecord {
     @WireTag(210)
     @Since(2)
     record PruneLineage(PartitionId partitionId, int keptCount) implements ControllerRecord {}
+
+    /** Replaces the {@link DepartureEpochs} of a partition. Used by snapshots. */
+    @WireTag(540)
+    @Since(4)
+    record PutDepartureEpochs(PartitionId partitionId, Map<Integer, Integer> epochsByBroker)
+            implements ControllerRecord {}
 
     /**
      * Adds to the {@link RecentChanges}: the client connection set a resource to a value, in the first entry after the image at

@@ -14,6 +14,7 @@ import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,8 +121,12 @@ public final class EpochLineage {
                 .toList();
     }
 
-    /** Encodes the result of {@link #pruneEntries}, plus the oldest {@code retainedCount} pruned ancestors of the newest epoch. */
-    public ByteBuffer encodeNewestAndOldest(int keptCount, int retainedCount, int lastForcedEpoch) {
+    /**
+     * Encodes the result of {@link #pruneEntries}, plus {@code retainedCount} ancestors of the newest epoch around each of
+     * {@code departureEpochs}. A replica's log can end some epochs before its departure, if those committed nothing, or after it.
+     */
+    public ByteBuffer encodeWithDepartures(
+            int keptCount, Collection<Integer> departureEpochs, int retainedCount, int lastForcedEpoch) {
         List<LineageEntry> entries = decodeEntries();
         SequencedSet<LineageEntry> ancestors =
                 new LinkedHashSet<>(listAncestry(entries.getFirst().epoch(), Integer.MAX_VALUE));
@@ -137,11 +142,20 @@ public final class EpochLineage {
                         || boundaryIndex < 0
                         || range.lastEpoch() != entries.get(boundaryIndex).epoch()
                 ? List.of()
-                : ancestors.reversed().stream()
+                : departureEpochs.stream()
+                        .flatMap(epoch -> streamAroundEpoch(ancestors.reversed(), epoch, retainedCount))
                         .filter(entry -> range.containsEpoch(entry.epoch()))
-                        .limit(retainedCount)
                         .toList();
         return Objects.requireNonNullElse(pruned.encodeWithEntries(retainedEntries), ByteBuffer.wrap(pruned.bytes));
+    }
+
+    private static Stream<LineageEntry> streamAroundEpoch(
+            Collection<LineageEntry> oldestFirst, int epoch, int entryCount) {
+        long earlierCount =
+                oldestFirst.stream().filter(entry -> entry.epoch() <= epoch).count();
+        return oldestFirst.stream()
+                .skip(Math.max(0, earlierCount - entryCount / 2))
+                .limit(entryCount);
     }
 
     /** Returns the newest {@code keptCount} entries and the pinned ones. The newest is at or above {@code lastForcedEpoch}. */

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced elections whose lineage a recovery of the metadata has lost. Broker A misses two epochs, and is then forced to lead. */
 final class LostLineageTest {
@@ -65,17 +64,15 @@ final class LostLineageTest {
 
     /** The surviving disks equal those of {@link #forcedLeaderDropsItsUncommittedTail} without observed lineages. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void forcedLeaderKeepsCommittedRecordsIfNoSurvivorSawTheNextEpoch() {
-        long endOffset = Scenario.runSetUp(() -> {
-            scenario.commitRecords(A, 5);
-            runEpochsWithoutFirstLeader();
-            restartSurvivors(true);
-            recoverMetadata();
-            scenario.forceElection(4, A);
-            return scenario.getLog(A).getLogEndOffset();
-        });
-        assertThat(endOffset).isEqualTo(8);
+    void forcedLeaderQuarantinesItsUnprovenTailIfNoSurvivorSawTheNextEpoch() throws IOException {
+        scenario.commitRecords(A, 5);
+        runEpochsWithoutFirstLeader();
+        restartSurvivors(true);
+        recoverMetadata();
+        scenario.forceElection(4, A);
+
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(3);
+        assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,8)");
     }
 
     @ParameterizedTest

@@ -348,18 +348,36 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void forcedLeaderThatLeftLongAfterAnotherReplicaKeepsItsCommittedRecords() {
-        long endOffset = Scenario.runSetUp(() -> {
-            startWithShortLineage();
-            scenario.callController(
-                    A, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, C, Scenario.D)));
-            scenario.waitUntil(() -> scenario.listIsr().size() == 4);
-            scenario.getNode(Scenario.D).kill();
-            runEpochs(A, EPOCH_COUNT);
-            return forceReplicaAfterEpochs(EPOCH_COUNT);
-        });
-        assertThat(endOffset).isEqualTo(5 + EPOCH_COUNT);
+        runEpochsWithoutFourthReplica();
+
+        assertThat(forceReplicaAfterEpochs(EPOCH_COUNT)).isEqualTo(5 + EPOCH_COUNT);
+    }
+
+    @Test
+    void departureEpochSurvivesRestartsOfTheControllers() {
+        runEpochsWithoutFourthReplica();
+        scenario.commitRecords(A, 2);
+        scenario.getNode(C).losePower();
+        runEpochs(A, EPOCH_COUNT);
+        for (int nodeId : scenario.cluster.getControllerIds()) {
+            scenario.getNode(nodeId).kill();
+            scenario.cluster.startNode(nodeId);
+            scenario.runForMs(3_000);
+        }
+        runEpochs(A, EPOCH_COUNT);
+
+        scenario.forceElection(2, C, A, B);
+
+        assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(5 + EPOCH_COUNT);
+    }
+
+    private void runEpochsWithoutFourthReplica() {
+        startWithShortLineage();
+        scenario.callController(A, new ControllerRequest.Reassign(Scenario.PARTITION_ID, List.of(A, B, C, Scenario.D)));
+        scenario.waitUntil(() -> scenario.listIsr().size() == 4);
+        scenario.getNode(Scenario.D).kill();
+        runEpochs(A, EPOCH_COUNT);
     }
 
     @ParameterizedTest
