@@ -1,5 +1,7 @@
 package io.epochlog.controller;
 
+import java.util.stream.IntStream;
+import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
@@ -87,7 +89,7 @@ final class RecoveryElections {
                 && (isDecidable(batch.getState(), partitionId, partition, validReports)
                         || isDecidableAfterRecovery(batch.getState(), partition, validReports))) {
             if (validReports.stream()
-                    .anyMatch(report -> mayFollowLostForcedElection(partition, report, validReports))) {
+                    .anyMatch(report -> mayFollowLostForcedElection(partition, batch.getState().getLineage(partitionId), report, validReports))) {
                 logAmbiguousReports(partitionId, validReports);
                 return;
             }
@@ -124,22 +126,20 @@ final class RecoveryElections {
      * R16: an election that is forced while one broker runs is lost with that broker's image. Its log then has the highest epoch but
      * lacks committed records, and would lead without an offset gap. A clean election yields the same reports if its follower was
      * restored from a backup, and that log then has the only copy of committed records. Only a forced election is safe in both cases.
-     * Two logs must be longer, because one longer log is usual after a clean election.
+     * A committed record is in two logs, so two must share records past its end. Tails of single logs are usual after clean elections.
      */
     private static boolean mayFollowLostForcedElection(
-            PartitionState partition, Report report, List<Report> validReports) {
+            PartitionState partition, EpochLineage lineage, Report report, List<Report> validReports) {
         LogPosition position = report.position();
         if (!isEpochLost(partition, position.epoch())) {
             return false;
         }
-        List<Report> olderEpochReports = validReports.stream()
-                .filter(other -> !other.logLost() && other.position().epoch() < position.epoch())
-                .toList();
-        return olderEpochReports.size() == partition.getCombinedReplicas().size() - 1
-                && olderEpochReports.stream()
-                                .filter(other -> other.position().offset() > position.offset())
-                                .count()
-                        >= 2;
+        List<LogPosition> olderEnds = validReports.stream()
+.filter(other -> !other.logLost() && other.position().epoch() < position.epoch())
+.map(Report::position).sorted().toList();
+return olderEnds.size() == partition.getCombinedReplicas().size() - 1
+&& IntStream.range(1, olderEnds.size()).anyMatch(index -> olderEnds.subList(0, index).stream()
+.anyMatch(lowerEnd -> lineage.findMaxCommonOffset(lowerEnd, olderEnds.get(index)) > position.offset()));
     }
 
     /** R16: returns whether {@code epoch} began after the image to which {@code partition} was recovered or rolled back. */

@@ -83,7 +83,13 @@ public final class EpochLineage {
         return ancestry;
     }
 
-    public @Nullable PrunedRange findPrunedRange() {
+    /** Returns an upper bound of the common prefix of two logs. A later epoch of {@code higherEnd} begins at or after its end. */
+public long findMaxCommonOffset(LogPosition lowerEnd, LogPosition higherEnd) {
+return listAncestry(higherEnd.epoch(), Integer.MAX_VALUE).stream().filter(entry -> entry.epoch() > lowerEnd.epoch())
+.mapToLong(LineageEntry::startOffset).reduce(Math.min(lowerEnd.offset(), higherEnd.offset()), Math::min);
+}
+
+public @Nullable PrunedRange findPrunedRange() {
         return findPrunedRange(decodeEntries());
     }
 
