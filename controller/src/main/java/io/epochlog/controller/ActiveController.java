@@ -44,6 +44,7 @@ final class ActiveController {
     private final MetadataLog log;
     private final WriteQueue queue;
     private final FailureDetector detector;
+    private final ExitEvidence exits;
     private final BrokerMembership membership;
     private final SlowBrokerPolicy slowBrokers;
     private final RecoveryElections recoveries;
@@ -78,25 +79,22 @@ final class ActiveController {
             MetadataLog log,
             Supplier<ControllerState> committedState,
             BrokerReports reports,
-            ProcessExitMonitor exitMonitor) {
+            ExitEvidence exits) {
         this.runtime = runtime;
 
         this.log = log;
+        this.exits = exits;
         this.settings = settings;
         this.committedState = committedState;
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
         detector = new FailureDetector(
-                runtime,
-                settings.failureDetection(),
-                committedState,
-                exitMonitor,
-                queue.createTrigger(this::updateLiveness));
+                runtime, settings.failureDetection(), committedState, exits, queue.createTrigger(this::updateLiveness));
         LeaderElections elections = new LeaderElections(
                 metrics,
                 brokerId -> detector.isSuspect(brokerId) || detector.hasJustHandedOver(brokerId),
                 detector::isDiskFull);
         reassignments = new Reassignments(metrics, elections);
-        membership = new BrokerMembership(metrics, detector, elections, reassignments);
+        membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         recoveries = new RecoveryElections(elections);
 
         firstOffsets = new FirstOffsets(detector::getObservedMs);
@@ -116,7 +114,7 @@ final class ActiveController {
         upgrade = new FeatureUpgrade(log);
         retentionTime = new RetentionTimeSource(runtime.loop());
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
-        fencing = new WriteFencing(reports, detector, exitMonitor);
+        fencing = new WriteFencing(reports, exits);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         rollbackGuard = new RollbackGuard(reports, detector, elections, settings.batchRecordLimit());
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
@@ -329,6 +327,7 @@ final class ActiveController {
             case ControllerRequest.AllocateProducerIds _ -> reply = allocateProducerIds(batch);
             case ControllerRequest.GetLineage get -> reply = getLineage(batch, get);
             case ControllerRequest.DeclareLost declare -> membership.declareLost(batch, declare.broker());
+            case ControllerRequest.DeclareStopped declare -> exits.declareStopped(batch, declare.successor());
             case ControllerRequest.ForceElection force -> recoveries.forceElection(batch, force);
             case ControllerRequest.ElectPreferredLeader elect ->
                 balancer.electPreferredLeader(batch, elect.partitionId());

@@ -4,6 +4,7 @@ import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.IncarnationRange;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.DiskReport;
@@ -22,6 +23,7 @@ final class BrokerMembership {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerMembership.class);
 
     private final FailureDetector detector;
+    private final ExitEvidence exits;
     private final LeaderElections elections;
     private final Reassignments reassignments;
     private final ControllerMetrics metrics;
@@ -29,11 +31,13 @@ final class BrokerMembership {
     BrokerMembership(
             ControllerMetrics metrics,
             FailureDetector detector,
+            ExitEvidence exits,
             LeaderElections elections,
             Reassignments reassignments) {
         this.metrics = metrics;
         this.reassignments = reassignments;
         this.detector = detector;
+        this.exits = exits;
         this.elections = elections;
     }
 
@@ -56,6 +60,7 @@ final class BrokerMembership {
                 Generations.getRecoveredIncarnation(batch.getImage().getGeneration()));
         BrokerIncarnation identity = new BrokerIncarnation(brokerId, lastIncarnation + 1);
         BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);
+        IncarnationRange endedRange = exits.assessRegistration(state, identity, message);
         boolean decommissioning = evidence != null && evidence.decommissioning();
         boolean sameProcess =
                 evidence != null && evidence.registration().processId().equals(message.processId());
@@ -73,6 +78,7 @@ final class BrokerMembership {
                         losses,
                         false,
                         decommissioning)));
+        exits.recordRange(batch, brokerId, endedRange);
         batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
         batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));
         elections.reconcileBroker(batch, brokerId);
@@ -117,6 +123,7 @@ final class BrokerMembership {
                     .partitions()
                     .size();
             recordWalPosition(batch, broker);
+            exits.replicateEvidence(batch, brokerId);
             batch.changeImage(new MetadataRecord.PutBroker(broker.withLive(!broker.live())));
             BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
             if (evidence.declaredLost()) {
@@ -150,10 +157,12 @@ final class BrokerMembership {
     void runMaintenance(WriteBatch batch) {
         for (BrokerState broker : batch.getImage().getBrokers()) {
             int brokerId = broker.identity().brokerId();
+            exits.replicateEvidence(batch, brokerId);
             BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
             recordWalPosition(batch, broker);
             if (evidence.decommissioning()
                     && !broker.live()
+                    && !WriteFencing.isAwaitingBroker(batch.getState(), brokerId)
                     && batch.getState()
                             .getPartitionIndex()
                             .getLoad(brokerId)

@@ -1,19 +1,30 @@
 package io.epochlog.controller;
 
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.PeerConnection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The latest {@link MetadataReport} on each open broker connection. Confined to the state thread. */
 final class BrokerReports {
     private final Map<PeerConnection, MetadataReport> reports = new LinkedHashMap<>();
+    private final Map<PeerConnection, BrokerIncarnation> identities = new HashMap<>();
+
+    /** Notes that the process on {@code connection} holds the registration {@code identity}. */
+    void putIdentity(PeerConnection connection, BrokerIncarnation identity) {
+        identities.put(connection, identity);
+    }
 
     void putReport(PeerConnection connection, MetadataReport report) {
         reports.put(connection, report);
@@ -21,6 +32,15 @@ final class BrokerReports {
 
     void removeReport(PeerConnection connection) {
         reports.remove(connection);
+        identities.remove(connection);
+    }
+
+    /** Returns the incarnations whose own report matches. Another process can use the same broker ID. */
+    Set<BrokerIncarnation> selectIdentities(Predicate<MetadataReport> condition) {
+        return reports.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue()))
+                .flatMap(entry -> Stream.ofNullable(identities.get(entry.getKey())))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the matching reports by broker ID. */

@@ -92,8 +92,9 @@ final class BrokerSession {
         }
     }
 
-    boolean hasIdentity() {
-        return identity != null;
+    @Nullable
+    BrokerIncarnation findIdentity() {
+        return identity;
     }
 
     /** Returns the incarnation on this connection if the metadata has it as live, and otherwise null. */

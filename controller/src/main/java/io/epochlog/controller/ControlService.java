@@ -218,10 +218,14 @@ final class ControlService {
                 refusing = !reportListener.test(report);
             }
             if (session != null && !refusing) {
-                boolean wasIdentified = session.hasIdentity();
+                BrokerIncarnation previousIdentity = session.findIdentity();
                 session.handleMessage(message);
-                if (!wasIdentified && session.hasIdentity()) {
-                    closeEarlierLinks();
+                BrokerIncarnation identity = session.findIdentity();
+                if (identity != null && !identity.equals(previousIdentity)) {
+                    reports.putIdentity(connection, identity);
+                    if (previousIdentity == null) {
+                        closeEarlierLinks();
+                    }
                 }
             } else if (message instanceof BrokerMessage.Ping) {
                 sendStandbyStatus();

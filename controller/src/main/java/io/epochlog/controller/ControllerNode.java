@@ -2,7 +2,6 @@ package io.epochlog.controller;
 
 import io.epochlog.controller.protocol.InitializationMessage;
 import io.epochlog.controller.protocol.MetadataReport;
-import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerState;
@@ -15,6 +14,7 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -48,7 +48,7 @@ public final class ControllerNode {
     private final ReachabilityCheck reachability;
     private final CommitLatencyCheck commitLatency;
     private final RestoredLeaderCheck restoredLeader;
-    private final ProcessExitMonitor exitMonitor;
+    private final ExitEvidence exits;
     private ControllerState state = new ControllerState();
     private long appliedIndex;
     /** Exists while this node leads the log, but acts only once {@code guard} allows it. */
@@ -66,7 +66,7 @@ public final class ControllerNode {
         nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
         controllerMetrics = new ControllerMetrics(runtime.metrics());
         deltaLog = new DeltaLog(settings.distribution().retainedDeltaBytes());
-        exitMonitor = new ProcessExitMonitor(runtime);
+        exits = new ExitEvidence();
         guard = new DescentGuard(reports, () -> state, this::isPossiblyRestored, runtime.loop()::getMonotonicMs);
         controlService = new ControlService(settings, deltaLog, reports, this::handleReport);
         metadataService = new MetadataService(
@@ -93,6 +93,7 @@ public final class ControllerNode {
         runtime.network().listen(PeerService.CONTROL, node.controlService::acceptConnection);
         runtime.network().listen(PeerService.METADATA, node.metadataService::acceptConnection);
         runtime.network().listen(PeerService.RECOVERY, RunningControllerResponder::new);
+        runtime.network().listenForExits(node::handleExit);
         runtime.network()
                 .listen(
                         PeerService.INITIALIZATION,
@@ -161,7 +162,7 @@ public final class ControllerNode {
 
     private void runTick() {
         controlService.runTick();
-        exitMonitor.connectToProcesses(state);
+
         if (activeController != null) {
             reachability.runTick(log.getControllerEndpoints());
         }
@@ -181,6 +182,16 @@ public final class ControllerNode {
             commitLatency.runTick(
                     activeController.getQueue().getSlowCommitCount(),
                     runtime.loop().getMonotonicMs());
+        }
+    }
+
+    private void handleExit(ExitReport report) {
+        if (!exits.recordExit(state, report)) {
+            return;
+        }
+        LOG.info("The watchdog of brokerId={} has reported its exit", report.nodeId());
+        if (activeController != null && active) {
+            activeController.getDetector().handleExit(report.nodeId());
         }
     }
 
@@ -271,9 +282,7 @@ public final class ControllerNode {
             MetadataImage previousImage = getImage();
             appliedIndex = index;
             state.replayRecords(index, entry.records());
-            if (entry.records().stream().anyMatch(ControllerRecord.PutEvidence.class::isInstance)) {
-                exitMonitor.connectToProcesses(state);
-            }
+
             List<MetadataRecord> changes = entry.listImageRecords();
             if (!changes.isEmpty()) {
                 deltaLog.appendDelta(previousImage, getImage(), changes);
@@ -341,7 +350,7 @@ public final class ControllerNode {
                 reachability.startBackoff();
             }
             activeController =
-                    new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exitMonitor);
+                    new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exits);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;
             reviewActivation();
             if (getImage().getClusterId() == null) {

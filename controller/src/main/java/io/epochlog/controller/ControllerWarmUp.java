@@ -50,11 +50,11 @@ public final class ControllerWarmUp {
     ControllerWarmUp(NodeRuntime runtime) {
         ControllerSettings settings = ControllerSettings.DEFAULTS;
         ControllerMetrics metrics = new ControllerMetrics(new DiscardedMetrics());
-        detector = new FailureDetector(
-                runtime, settings.failureDetection(), () -> state, new ProcessExitMonitor(runtime), () -> {});
+        ExitEvidence exits = new ExitEvidence();
+        detector = new FailureDetector(runtime, settings.failureDetection(), () -> state, exits, () -> {});
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
         Reassignments reassignments = new Reassignments(metrics, elections);
-        membership = new BrokerMembership(metrics, detector, elections, reassignments);
+        membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         RecoveryElections recoveries = new RecoveryElections(elections);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(

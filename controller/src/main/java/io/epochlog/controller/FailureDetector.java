@@ -28,7 +28,7 @@ final class FailureDetector {
     private final NodeRuntime runtime;
     private final ControllerSettings.FailureDetection settings;
     private final Supplier<ControllerState> committedState;
-    private final ProcessExitMonitor exitMonitor;
+    private final ExitEvidence exits;
     private final Runnable onChange;
     private final Map<Integer, Health> healthByBroker = new HashMap<>();
     private long lastTickMs;
@@ -41,12 +41,12 @@ final class FailureDetector {
             NodeRuntime runtime,
             ControllerSettings.FailureDetection settings,
             Supplier<ControllerState> committedState,
-            ProcessExitMonitor exitMonitor,
+            ExitEvidence exits,
             Runnable onChange) {
         this.runtime = runtime;
         this.settings = settings;
         this.committedState = committedState;
-        this.exitMonitor = exitMonitor;
+        this.exits = exits;
         this.onChange = onChange;
         lastTickMs = runtime.loop().getMonotonicMs();
         graceEndMs = settings.graceMs();
@@ -123,13 +123,22 @@ final class FailureDetector {
         }
     }
 
-    /** A closed connection alone proves nothing; a refused reconnect confirms that the process has ended. */
+    /** A closed connection alone proves nothing; a refused reconnect shows that the process is out of service. */
     void handleDisconnect(BrokerIncarnation identity) {
         BrokerState broker = committedState.get().getImage().findBroker(identity.brokerId());
         Health health =
                 broker != null && broker.live() && broker.identity().equals(identity) ? findHealth(broker) : null;
         if (broker != null && health != null) {
             probeBroker(broker, health, FIRST_PROBE_RETRY_MS);
+        }
+    }
+
+    /** Follows the exit report of the broker's registered process. */
+    void handleExit(int brokerId) {
+        BrokerState broker = committedState.get().getImage().findBroker(brokerId);
+        if (broker != null) {
+            recordEnded(broker);
+            onChange.run();
         }
     }
 
@@ -182,25 +191,6 @@ final class FailureDetector {
         return null;
     }
 
-    /** Returns whether the broker's host has shown that the registered process no longer listens. */
-    boolean hasEnded(BrokerState broker) {
-        Health health = findHealth(broker);
-        return health != null && health.ended;
-    }
-
-    /** Returns whether the process has also closed a connection with a FIN, which no firewall sends. */
-    private boolean hasExited(BrokerState broker) {
-        int brokerId = broker.identity().brokerId();
-        return hasEnded(broker)
-                && exitMonitor.hasObservedExit(
-                        brokerId,
-                        committedState
-                                .get()
-                                .getEvidence(brokerId)
-                                .registration()
-                                .processId());
-    }
-
     /** R10: a running broker answers Fetch by its last confirmation, even if a firewall refuses the controller's connections. */
     boolean mayAnswerAsLeader(BrokerState broker) {
         Health health = findHealth(broker);
@@ -208,7 +198,7 @@ final class FailureDetector {
                 && broker.live()
                 && observedMs - health.lastHeardMs
                         <= ControllerChannel.RECENT_CONFIRMATION_MS + settings.tickIntervalMs()
-                && !hasExited(broker);
+                && !exits.hasEnded(committedState.get(), broker.identity());
     }
 
     boolean isStopping(BrokerState broker) {

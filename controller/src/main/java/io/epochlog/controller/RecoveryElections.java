@@ -1,8 +1,7 @@
 package io.epochlog.controller;
 
-import java.util.stream.IntStream;
-import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +89,8 @@ final class RecoveryElections {
                 && (isDecidable(batch.getState(), partitionId, partition, validReports)
                         || isDecidableAfterRecovery(batch.getState(), partition, validReports))) {
             if (validReports.stream()
-                    .anyMatch(report -> mayFollowLostForcedElection(partition, batch.getState().getLineage(partitionId), report, validReports))) {
+                    .anyMatch(report -> mayFollowLostForcedElection(
+                            partition, batch.getState().getLineage(partitionId), report, validReports))) {
                 logAmbiguousReports(partitionId, validReports);
                 return;
             }
@@ -135,11 +136,15 @@ final class RecoveryElections {
             return false;
         }
         List<LogPosition> olderEnds = validReports.stream()
-.filter(other -> !other.logLost() && other.position().epoch() < position.epoch())
-.map(Report::position).sorted().toList();
-return olderEnds.size() == partition.getCombinedReplicas().size() - 1
-&& IntStream.range(1, olderEnds.size()).anyMatch(index -> olderEnds.subList(0, index).stream()
-.anyMatch(lowerEnd -> lineage.findMaxCommonOffset(lowerEnd, olderEnds.get(index)) > position.offset()));
+                .filter(other -> !other.logLost() && other.position().epoch() < position.epoch())
+                .map(Report::position)
+                .sorted()
+                .toList();
+        return olderEnds.size() == partition.getCombinedReplicas().size() - 1
+                && IntStream.range(1, olderEnds.size())
+                        .anyMatch(index -> olderEnds.subList(0, index).stream()
+                                .anyMatch(lowerEnd -> lineage.findMaxCommonOffset(lowerEnd, olderEnds.get(index))
+                                        > position.offset()));
     }
 
     /** R16: returns whether {@code epoch} began after the image to which {@code partition} was recovered or rolled back. */

@@ -1,6 +1,5 @@
 package io.epochlog.controller;
 
-import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord.PutPendingDeletion;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -14,30 +13,30 @@ import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a deletion or forced election from succeeding while the old ISR can acknowledge writes. Leaders serve without the
  * controllers, but each commit needs every recorded member (R5). An ISR is therefore <i>fenced</i> once one member has applied
- * the change, has ended, or was declared lost. Confined to the state thread, for one activation.
+ * the change, or has ended by the {@link ExitEvidence}. Confined to the state thread, for one activation.
  */
 final class WriteFencing {
     private final BrokerReports reports;
-    private final FailureDetector detector;
-    private final ProcessExitMonitor exitMonitor;
+
+    private final ExitEvidence exits;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    WriteFencing(BrokerReports reports, FailureDetector detector, ProcessExitMonitor exitMonitor) {
+    WriteFencing(BrokerReports reports, ExitEvidence exits) {
         this.reports = reports;
-        this.detector = detector;
-        this.exitMonitor = exitMonitor;
+
+        this.exits = exits;
     }
 
     /** Runs the operation of {@code request}, unless it concerns an ISR that is not fenced and has no live member. */
@@ -49,7 +48,7 @@ final class WriteFencing {
                 ? List.of(RequestException.requirePartition(image, force.partitionId()))
                 : deletedTopic == null ? List.of() : deletedTopic.partitions();
         List<List<BrokerIncarnation>> isrs = partitions.stream()
-                .flatMap(partition -> streamPossibleIsrs(image, partition))
+                .flatMap(partition -> streamPossibleIsrs(batch.getState(), partition))
                 .distinct()
                 .toList();
         requireLiveMembers(image, selectUnfenced(batch.getState(), isrs, image.getIndex()), "nothing was changed");
@@ -78,6 +77,14 @@ final class WriteFencing {
                         .orElse(null);
             default -> null;
         };
+    }
+
+    /** Returns whether a pending deletion names {@code brokerId}, which must then stay in the image for a declaration. */
+    static boolean isAwaitingBroker(ControllerState state, int brokerId) {
+        return state.getPendingDeletions().values().stream()
+                .flatMap(deletion -> deletion.isrs().stream())
+                .flatMap(List::stream)
+                .anyMatch(member -> member.brokerId() == brokerId);
     }
 
     /** Runs {@code onFenced}, or {@code onFailure} once all members of an ISR that is not fenced have failed. */
@@ -115,7 +122,7 @@ final class WriteFencing {
     }
 
     /** R16: before a recovery or a rollback of the metadata, any two replicas can have formed the ISR. */
-    private static Stream<List<BrokerIncarnation>> streamPossibleIsrs(MetadataImage image, PartitionState partition) {
+    private Stream<List<BrokerIncarnation>> streamPossibleIsrs(ControllerState state, PartitionState partition) {
         if (!partition.hasRecoveredMember() && !partition.isIsrUnknown()) {
             return partition.lastStart() == null
                     ? Stream.empty()
@@ -123,17 +130,32 @@ final class WriteFencing {
                             .sorted(Comparator.comparingInt(BrokerIncarnation::brokerId))
                             .toList());
         }
-        long recoveredIncarnation = partition.isr().stream()
+        List<BrokerIncarnation> members = partition.replicas().stream()
+                .flatMap(brokerId -> streamPossibleMembers(state, partition, brokerId))
+                .toList();
+        return members.stream()
+                .flatMap(first -> members.stream()
+                        .filter(second -> second.brokerId() > first.brokerId())
+                        .map(second -> List.of(first, second)));
+    }
+
+    /** After a rollback, the member can be the broker's latest incarnation, or any that this has replaced since the recorded one. */
+    private Stream<BrokerIncarnation> streamPossibleMembers(
+            ControllerState state, PartitionState partition, int brokerId) {
+        boolean recovered = partition.hasRecoveredMember();
+        long recordedIncarnation = partition.isr().stream()
+                .filter(member -> recovered || member.brokerId() == brokerId)
                 .mapToLong(BrokerIncarnation::incarnation)
                 .min()
-                .orElseThrow();
-        IntFunction<BrokerIncarnation> toMember = brokerId -> partition.hasRecoveredMember()
-                ? new BrokerIncarnation(brokerId, recoveredIncarnation)
-                : Objects.requireNonNull(image.findBroker(brokerId)).identity();
-        return partition.replicas().stream()
-                .flatMap(firstId -> partition.replicas().stream()
-                        .filter(secondId -> secondId > firstId)
-                        .map(secondId -> List.of(toMember.apply(firstId), toMember.apply(secondId))));
+                .orElse(1);
+        if (recovered) {
+            return Stream.of(new BrokerIncarnation(brokerId, recordedIncarnation));
+        }
+        BrokerIncarnation latest = new BrokerIncarnation(brokerId, state.getLastIncarnation(brokerId));
+        long predecessor = exits.findUnendedPredecessor(state, latest);
+        return predecessor < recordedIncarnation
+                ? Stream.of(latest)
+                : Stream.of(latest, new BrokerIncarnation(brokerId, predecessor));
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(ControllerState state, PutPendingDeletion deletion) {
@@ -151,25 +173,24 @@ final class WriteFencing {
         if (offsetsTopic == null) {
             return List.of();
         }
-        Set<Integer> informedIds = listInformedIds(state, changeIndex);
+        Set<BrokerIncarnation> informedMembers = listInformedMembers(state, changeIndex);
         List<List<BrokerIncarnation>> isrs = new ArrayList<>();
         for (PartitionState partition : offsetsTopic.partitions()) {
             if (partition.leader() == null || !partition.isEpochStarted()) {
                 isrs.addAll(selectUnfenced(
                         state,
-                        streamPossibleIsrs(state.getImage(), partition).toList(),
+                        streamPossibleIsrs(state, partition).toList(),
                         state.getImage().getIndex()));
-            } else if (!informedIds.contains(partition.leader().brokerId())) {
+            } else if (!informedMembers.contains(partition.leader())) {
                 isrs.add(partition.isr());
             }
         }
         return isrs;
     }
 
-    private Set<Integer> listInformedIds(ControllerState state, long changeIndex) {
-        return reports.selectReports(
-                        report -> report.acceptsImage(state.getImage()) && report.imageIndex() >= changeIndex)
-                .keySet();
+    private Set<BrokerIncarnation> listInformedMembers(ControllerState state, long changeIndex) {
+        return reports.selectIdentities(
+                report -> report.acceptsImage(state.getImage()) && report.imageIndex() >= changeIndex);
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(
@@ -177,61 +198,45 @@ final class WriteFencing {
         if (isrs.isEmpty()) {
             return isrs;
         }
-        Set<Integer> informedIds = listInformedIds(state, changeIndex);
+        Set<BrokerIncarnation> informedMembers = listInformedMembers(state, changeIndex);
         return isrs.stream()
-                .map(isr -> isr.stream()
-                        .filter(member -> !isDiskReplaced(state, member) && !isRelocated(state, member))
-                        .toList())
-                .filter(isr -> !isr.isEmpty()
-                        && isr.stream()
-                                .noneMatch(
-                                        member -> informedIds.contains(member.brokerId()) || hasEnded(state, member)))
+                .filter(isr -> isr.stream()
+                        .noneMatch(member -> informedMembers.contains(member) || exits.hasEnded(state, member)))
                 .toList();
-    }
-
-    /**
-     * A successor on another disk does not show that {@code member} has ended, so the other members decide. An ISR whose disks
-     * were all replaced counts as fenced, because none of its members can be declared lost any more.
-     */
-    private static boolean isDiskReplaced(ControllerState state, BrokerIncarnation member) {
-        BrokerEvidence evidence = state.findEvidence(member.brokerId());
-        return evidence != null && evidence.losses().diskIncarnation() > member.incarnation();
-    }
-
-    /** A successor at another endpoint can run on a copy of the disk, so it counts like one on another disk. */
-    private boolean isRelocated(ControllerState state, BrokerIncarnation member) {
-        BrokerState broker = state.getImage().findBroker(member.brokerId());
-        return broker != null && exitMonitor.getRelocationIncarnation(broker) > member.incarnation();
-    }
-
-    /** A refused connection alone shows nothing, because a firewall can reject those to a running process. */
-    private boolean hasEnded(ControllerState state, BrokerIncarnation member) {
-        BrokerState broker = state.getImage().findBroker(member.brokerId());
-        return broker == null
-                || !broker.identity().equals(member)
-                || state.getEvidence(member.brokerId()).declaredLost()
-                || (detector.hasEnded(broker)
-                        && exitMonitor.hasObservedExit(
-                                member.brokerId(),
-                                state.getEvidence(member.brokerId())
-                                        .registration()
-                                        .processId()));
     }
 
     private static void requireLiveMembers(MetadataImage image, List<List<BrokerIncarnation>> isrs, String outcome) {
-        List<Integer> brokerIds = isrs.stream()
-                .filter(isr -> isr.stream().noneMatch(image::isLive))
-                .flatMap(List::stream)
-                .map(BrokerIncarnation::brokerId)
-                .distinct()
-                .sorted()
-                .toList();
-        if (!brokerIds.isEmpty()) {
+        Set<Integer> unreachableIds = new TreeSet<>();
+        Set<Integer> replacedIds = new TreeSet<>();
+        for (List<BrokerIncarnation> isr : isrs) {
+            if (isr.stream().noneMatch(image::isLive)) {
+                List<BrokerIncarnation> latestMembers =
+                        isr.stream().filter(member -> isLatest(image, member)).toList();
+                latestMembers.forEach(member -> unreachableIds.add(member.brokerId()));
+                if (latestMembers.isEmpty()) {
+                    isr.forEach(member -> replacedIds.add(member.brokerId()));
+                }
+            }
+        }
+        if (!unreachableIds.isEmpty()) {
             throw new RequestException(
                     ControllerError.TIMED_OUT,
-                    outcome + ", because brokers " + brokerIds
+                    outcome + ", because brokers " + unreachableIds
                             + " are unreachable and may still acknowledge writes; reconnect them, or make sure that they are stopped and run 'epochlog broker declare-lost', and retry");
         }
+        if (!replacedIds.isEmpty()) {
+            throw new RequestException(
+                    ControllerError.TIMED_OUT,
+                    outcome + ", because earlier processes of brokers " + replacedIds
+                            + " may still acknowledge writes: nothing proves their exit; make sure that they are stopped, run 'epochlog broker declare-stopped "
+                            + replacedIds.stream().map(String::valueOf).collect(Collectors.joining(" "))
+                            + "', and retry");
+        }
+    }
+
+    private static boolean isLatest(MetadataImage image, BrokerIncarnation member) {
+        BrokerState broker = image.findBroker(member.brokerId());
+        return broker != null && broker.identity().equals(member);
     }
 
     private record Waiter(PutPendingDeletion deletion, Runnable onFenced, Consumer<ControllerReply> onFailure) {}

@@ -22,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** R16: the brokers' copies of the metadata, and the members of their majority. */
 class BrokerQuorumTest {
@@ -227,7 +225,7 @@ class BrokerQuorumTest {
         cluster.startBrokers(4 + AliasedNetwork.DUPLICATE_OFFSET);
 
         assertThat(((ControllerReply.Failure) cluster.sendRequest(election)).message())
-                .contains("brokers [5] have not reported their logs");
+                .contains("brokers [5] are unreachable and may still acknowledge writes");
     }
 
     @Test
@@ -238,13 +236,14 @@ class BrokerQuorumTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void replacementAfterRecoveryDoesNotFenceADecommissioningMember() {
         ControllerRequest election = new ControllerRequest.ForceElection(recoverWithIsolatedIsr(true), 3);
         cluster.startBrokers(4 + AliasedNetwork.DUPLICATE_OFFSET);
-        cluster.waitUntil(() -> cluster.getImage().getHistory().isGenerationStable());
+        cluster.runForMs(5_000);
 
         assertThat(cluster.getError(election)).isEqualTo(ControllerError.TIMED_OUT);
+        assertThat(((ControllerReply.Failure) cluster.sendRequest(election)).message())
+                .contains("brokers [5] are unreachable and may still acknowledge writes");
     }
 
     /** Brokers 4 and 5 form the ISR. They take part in the recovery, and lose the controllers before they register. */

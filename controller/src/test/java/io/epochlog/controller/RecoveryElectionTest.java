@@ -393,6 +393,8 @@ class RecoveryElectionTest {
         restartWithIncompleteLog(2, 202);
         restartWithIncompleteLog(3, 201);
         assertStaysOffline();
+        cluster.sendRequest(
+                new ControllerRequest.DeclareStopped(cluster.getBroker(2).getIdentity()));
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
         assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);
     }
@@ -426,6 +428,8 @@ class RecoveryElectionTest {
         cluster.getBroker(3).damagedPartitions = List.of(partitionId);
         restartBroker(3, 0, 40);
         assertStaysOffline();
+        cluster.sendRequest(
+                new ControllerRequest.DeclareStopped(cluster.getBroker(2).getIdentity()));
 
         assertThat(forceElection(-1)).isEqualTo(ControllerError.NONE);
         assertThat(cluster.getLeaderId(partitionId)).isEqualTo(2);

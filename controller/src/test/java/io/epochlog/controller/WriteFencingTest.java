@@ -2,6 +2,7 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
@@ -11,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A deletion or forced election does not succeed while the recorded ISR of brokers 1 to 3 can acknowledge writes. */
 class WriteFencingTest {
@@ -113,12 +112,61 @@ class WriteFencingTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void refusesDeletionIfEveryRunningMemberHasAReplacement() {
         isolateBrokers(1, 2, 3);
         List.of(1, 2, 3).forEach(brokerId -> cluster.startBrokers(brokerId + AliasedNetwork.DUPLICATE_OFFSET));
 
         assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.TIMED_OUT);
+        assertThat(cluster.sendRequest(deletion).toString()).contains("'epochlog broker declare-stopped 1 2 3'");
+
+        cluster.getBroker(2).node.killWithWatchdog();
+        BrokerIncarnation successor = cluster.getImage().findBroker(2).identity();
+        assertThat(cluster.getError(
+                        new ControllerRequest.DeclareStopped(new BrokerIncarnation(2, successor.incarnation() + 1))))
+                .isEqualTo(ControllerError.INVALID_REQUEST);
+        cluster.sendRequest(new ControllerRequest.DeclareStopped(successor));
+        restartControllers();
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void reportedExitFencesAlsoAfterControllersRestart() {
+        cluster.killBrokers(1, 2, 3);
+        restartControllers();
+
+        assertThat(cluster.getError(deletion)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void unreportedExitDoesNotFence() {
+        List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).node.killWithWatchdog());
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);
+
+        assertRefused(deletion, "[1, 2, 3]");
+    }
+
+    @Test
+    void provenRestartCompletesAPendingDeletion() {
+        isolateBrokers(1, 2, 3);
+        assertRefused(deletion, "[1, 2, 3]");
+        List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).node.killWithWatchdog());
+        cluster.simulation.getNetwork().unblockAllLinks();
+
+        cluster.getBroker(1).node.reboot();
+        cluster.startBrokers(1);
+        assertRefused(recreation, "[2, 3]");
+
+        cluster.startBrokers(2);
+        assertThat(cluster.getError(recreation)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void exitOfAReplacementDoesNotFenceTheMember() {
+        replaceIsolatedMemberWithCopy();
+        cluster.getBroker(1 + AliasedNetwork.DUPLICATE_OFFSET).node.kill();
+        cluster.waitUntil(() -> !cluster.isLive(1));
+
+        assertRefused(deletion, "[2, 3]");
     }
 
     @Test
@@ -134,7 +182,6 @@ class WriteFencingTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void replacementOnACurrentCopyDoesNotFenceAfterControllersRestartFromSnapshots() {
         replaceIsolatedMemberWithCopy();
         for (int entryIndex = 0; entryIndex < cluster.raftSettings.snapshotIntervalEntries(); entryIndex++) {
@@ -147,7 +194,6 @@ class WriteFencingTest {
 
     /** The controllers receive the same segments as after the exit of these brokers. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void refusesDeletionIfProxyOfRunningMembersHasStopped() {
         refuseControllerConnections(cluster.simulation.getNetwork()::closeConnections, 1, 2, 3);
         cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);

@@ -14,6 +14,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.raft.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.server.client.ClientLimits;
 import io.epochlog.server.client.KafkaListener;
@@ -68,6 +69,7 @@ final class NodeAssembly {
     private static final long ADDRESS_REFRESH_INTERVAL_MS = 60_000;
 
     private final NodeConfig config;
+    private final ExitReport exitReport;
     private final Consumer<Throwable> failureHandler;
     private final PrometheusMetrics metrics;
     private final NodeSecurity security;
@@ -82,6 +84,7 @@ final class NodeAssembly {
     /** Binds the peer port before anything registers: a refused connection would make the controller fail the broker. */
     NodeAssembly(NodeConfig config, Consumer<Throwable> failureHandler) {
         this.config = config;
+        exitReport = new ExitReport(config.getNodeId(), UUID.randomUUID());
         this.failureHandler = failureHandler;
         if (config.isBroker()) {
             // On one core, the compiler would otherwise take a quarter of the time until the broker serves.
@@ -108,7 +111,7 @@ final class NodeAssembly {
         monitoring = MonitoringServer.start(config.getMetricsAddress(), stateLoop, metrics, failureHandler);
         runtime = new NodeRuntime(
                 config.getNodeId(),
-                UUID.randomUUID(),
+                exitReport.computeProcessId(),
                 stateLoop,
                 new WorkerThreads(failureHandler),
                 disk,
@@ -176,6 +179,8 @@ final class NodeAssembly {
                         .withSecurity(security.settings()));
         List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
         NativeCodecs.loadCodecs(config.getDataDirectory());
+        Watchdog watchdog = new Watchdog(metrics, exitReport);
+        network.setControlAddressListener(watchdog::trackController);
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
         startedBroker = broker;
         stateLoop.execute(() -> prefetchPeerAddresses(broker.getController()));
@@ -193,7 +198,7 @@ final class NodeAssembly {
                 .forEach(loop -> loop.sampleReads(runtime.metrics()));
         UtilizationSampler.startSampling(runtime.batchingDelay(), runtime.cpuSaturation(), stateLoop, networkLoops);
         KafkaListener listener = new KafkaListener(stateLoop, networkLoops, clientLimits, metrics, broker::openSession);
-        Watchdog watchdog = new Watchdog(metrics);
+
         if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
             listener.setConnectionTracker(watchdog::trackConnection);
             watchdog.startProcess(stateLoop, kafkaPorts);

@@ -133,6 +133,9 @@ final class FaultInjector {
         cluster.getTimeline().recordEvent(null, kind + " node=" + nodeId + " peer=" + peerId);
         switch (kind) {
             case KILL -> node.kill();
+            case KILL_WITH_WATCHDOG -> node.killWithWatchdog();
+            case STOPPED_PROXY ->
+                simulation.scheduleMs(drawDurationMs(), network.stopProxy(nodeId, cluster.getControllerIds()));
             case POWER_LOSS -> node.losePower();
             case MASS_POWER_LOSS ->
                 pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), cluster.getControllerIds()))

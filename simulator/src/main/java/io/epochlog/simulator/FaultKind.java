@@ -3,6 +3,8 @@ package io.epochlog.simulator;
 /** The faults that a run can draw. Each run enables a random subset, so that rare combinations occur densely. */
 enum FaultKind {
     KILL,
+    /** No exit is reported, as when a container is killed. */
+    KILL_WITH_WATCHDOG,
     POWER_LOSS,
     /** All nodes, or all brokers, or all controllers at once. */
     MASS_POWER_LOSS,
@@ -18,6 +20,8 @@ enum FaultKind {
     FULL_DISK,
     ONE_WAY_PARTITION,
     ISOLATION,
+    /** A TCP proxy between a running node and the controllers closes its connections, and refuses new ones. */
+    STOPPED_PROXY,
     /** Resets connections or makes them silent, losing what is in flight. */
     MESSAGE_LOSS,
     MESSAGE_DELAY,

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  */
 final class ForcedElectionFault {
     private static final int ATTEMPT_COUNT = 3;
+    private static final int FAILURE_DETECTION_MS = 1_000;
     private static final int MAX_ABSENCE_MS = 4_000;
 
     private final SimulatedCluster cluster;
@@ -62,22 +63,33 @@ final class ForcedElectionFault {
         scheduleStep(electionDelayMs, () -> requestElection(state.replicas(), survivorId, ATTEMPT_COUNT));
     }
 
-    /** Kills the other replicas and sends the request, and repeats both while the controller refuses it. */
+    /**
+     * Kills the other replicas and sends the request, and repeats both while the controller refuses it. In some first attempts
+     * they only appear to be dead, and keep acknowledging writes.
+     */
     private void requestElection(List<Integer> replicas, int survivorId, int attemptCount) {
         List<Integer> failedIds =
                 replicas.stream().filter(id -> id != survivorId).toList();
-        failedIds.forEach(id -> simulation.getNode(id).kill());
-        network.unblockAllLinks();
+        boolean stopsOnlyProxies = attemptCount == ATTEMPT_COUNT && random.nextInt(3) == 0;
+        int requestDelayMs = random.nextInt(20, 300) + (stopsOnlyProxies ? FAILURE_DETECTION_MS : 0);
+        if (stopsOnlyProxies) {
+            failedIds.forEach(id ->
+                    simulation.scheduleMs(requestDelayMs + 500, network.stopProxy(id, cluster.getControllerIds())));
+        } else {
+            failedIds.forEach(id -> simulation.getNode(id).kill());
+            network.unblockAllLinks();
+        }
         ControllerRequest request =
                 new ControllerRequest.ForceElection(partitionId, random.nextBoolean() ? survivorId : -1);
         scheduleStep(
-                random.nextInt(20, 300),
+                requestDelayMs,
                 () -> cluster.sendRequest(survivorId, request, reply -> {
                     cluster.getTimeline()
                             .recordEvent(partitionId, "forced election of broker=" + survivorId + ": " + reply);
                     if (!(reply instanceof ControllerReply.Failure)) {
                         scheduleStep(0, () -> handleElection(replicas, survivorId, failedIds));
                     } else if (attemptCount > 1) {
+                        declareReplacedProcessesStopped(survivorId);
                         scheduleStep(0, () -> requestElection(replicas, survivorId, attemptCount - 1));
                     }
                 }));
@@ -101,6 +113,13 @@ final class ForcedElectionFault {
             failedIds.forEach(cluster::startNode);
             scheduleStep(random.nextInt(1_000), () -> requestElection(replicas, secondSurvivorId, ATTEMPT_COUNT));
         }
+    }
+
+    /** The declaration is true, because each broker has one machine. */
+    private void declareReplacedProcessesStopped(int senderId) {
+        cluster.getImage()
+                .getBrokers()
+                .forEach(broker -> sendRequest(senderId, new ControllerRequest.DeclareStopped(broker.identity())));
     }
 
     /** If it returns and then times out, it is removed while it still runs, and exits when it learns of that. */

@@ -2,11 +2,13 @@ package io.epochlog.testkit;
 
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -39,6 +41,12 @@ public record AliasedNetwork(PeerNetwork delegate) implements PeerNetwork {
     @Override
     public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
         delegate.listen(service, connection -> acceptor.apply(new AliasedConnection(connection)));
+    }
+
+    @Override
+    public void listenForExits(Consumer<ExitReport> listener) {
+        delegate.listenForExits(
+                report -> listener.accept(new ExitReport(report.nodeId() % DUPLICATE_OFFSET, report.token())));
     }
 
     private record AliasedConnection(PeerConnection delegate) implements PeerConnection {

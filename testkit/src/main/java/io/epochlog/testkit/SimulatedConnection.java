@@ -32,7 +32,7 @@ final class SimulatedConnection implements PeerConnection {
     private long transferEndNanos;
     private boolean closed;
     private boolean endOfStreamQueued;
-    private boolean resetQueued;
+
     private boolean blackholed;
     private boolean suspended;
     private boolean deliveryScheduled;
@@ -140,7 +140,7 @@ final class SimulatedConnection implements PeerConnection {
     void reset() {
         if (remoteEnd != null && !endOfStreamQueued) {
             dropSuffix();
-            enqueueReset();
+            enqueueEndOfStream();
         }
     }
 
@@ -177,11 +177,6 @@ final class SimulatedConnection implements PeerConnection {
         while (inFlight.size() > survivorCount) {
             inFlight.removeLast();
         }
-    }
-
-    private void enqueueReset() {
-        resetQueued |= !endOfStreamQueued;
-        enqueueEndOfStream();
     }
 
     void enqueueEndOfStream() {
@@ -234,12 +229,12 @@ final class SimulatedConnection implements PeerConnection {
         if (!process.isAlive()) {
             // A host that is up answers a segment for an unknown connection with a reset.
             if (process.getNode().isPowered()) {
-                enqueueReset();
+                enqueueEndOfStream();
             } else if (message == null) {
                 network.removeConnection(this);
             }
         } else if (message == null) {
-            process.getStateLoop().execute(this::notifyEndOfStream);
+            process.getStateLoop().execute(() -> notifyClose(CloseReason.CLOSED));
         } else {
             process.getStateLoop().execute(() -> notifyMessage(message));
         }
@@ -263,13 +258,6 @@ final class SimulatedConnection implements PeerConnection {
             notifyClose(CloseReason.CLOSED);
         }
         Arrays.fill(copy, POISON);
-    }
-
-    private void notifyEndOfStream() {
-        if (!closed && !Objects.requireNonNull(remoteEnd).resetQueued) {
-            Objects.requireNonNull(listener).handleEndOfStream();
-        }
-        notifyClose(CloseReason.CLOSED);
     }
 
     private void notifyClose(CloseReason reason) {

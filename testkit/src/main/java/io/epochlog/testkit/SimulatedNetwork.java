@@ -2,6 +2,7 @@ package io.epochlog.testkit;
 
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
@@ -22,6 +23,9 @@ public final class SimulatedNetwork {
 
     /** The minimum retransmission timeout of Linux. */
     private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
+
+    /** Linux retransmits an unanswered SYN after this time. */
+    private static final long SYN_RETRANSMISSION_MS = 1_000;
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -95,6 +99,16 @@ public final class SimulatedNetwork {
         refusedLinks.addAll(List.of(new Link(firstId, secondId), new Link(secondId, firstId)));
     }
 
+    /** Closes and refuses the connections between {@code nodeId} and {@code peerIds} until the result is run. */
+    public Runnable stopProxy(int nodeId, List<Integer> peerIds) {
+        for (int peerId : peerIds) {
+            refuseConnections(nodeId, peerId);
+            closeConnections(nodeId, peerId);
+        }
+        return () -> peerIds.forEach(
+                peerId -> refusedLinks.removeAll(List.of(new Link(nodeId, peerId), new Link(peerId, nodeId))));
+    }
+
     /** Holds the segments of the existing connections between two nodes until the result is run. New connections work. */
     public Runnable suspendConnections(int firstId, int secondId) {
         List<SimulatedConnection> suspendedConnections = findConnections(firstId, secondId);
@@ -156,6 +170,25 @@ public final class SimulatedNetwork {
             if (connection.getProcess().equals(process)) {
                 connection.abort(notifiesPeers);
             }
+        }
+        if (notifiesPeers) {
+            long deadlineMs = simulation.getNowMs() + ExitReport.SEND_TIMEOUT_MS;
+            process.getExitRecipientIds()
+                    .forEach(targetId -> simulation.scheduleNanos(
+                            3 * drawDelayNanos()
+                                    + getLinkDelayNanos(process.getExitReport().nodeId(), targetId),
+                            () -> attemptExitReport(process.getExitReport(), targetId, deadlineMs)));
+        }
+    }
+
+    private void attemptExitReport(ExitReport report, int targetId, long deadlineMs) {
+        SimulatedProcess target = simulation.getNode(targetId).findProcess();
+        if (isBlocked(report.nodeId(), targetId) || isBlocked(targetId, report.nodeId())) {
+            if (simulation.getNowMs() + SYN_RETRANSMISSION_MS < deadlineMs) {
+                simulation.scheduleMs(SYN_RETRANSMISSION_MS, () -> attemptExitReport(report, targetId, deadlineMs));
+            }
+        } else if (target != null && !refusedLinks.contains(new Link(report.nodeId(), targetId))) {
+            target.deliverExitReport(report);
         }
     }
 
@@ -219,6 +252,9 @@ public final class SimulatedNetwork {
                 if (server.getProtocolVersion() == client.getProtocolVersion()) {
                     connections.add(server);
                     server.accept(client, service);
+                    if (service == PeerService.CONTROL) {
+                        client.getProcess().getExitRecipientIds().add(target.getNodeId());
+                    }
                 } else {
                     // The target changed its release after the client had encoded its first messages.
                     client.failHandshake(CloseReason.CLOSED);
@@ -227,8 +263,7 @@ public final class SimulatedNetwork {
         } else if (simulation.getNowMs() >= deadlineMs) {
             client.failHandshake(CloseReason.CLOSED);
         } else {
-            // Linux retransmits an unanswered SYN after one second.
-            simulation.scheduleMs(1_000, () -> attemptHandshake(client, endpoint, service, deadlineMs));
+            simulation.scheduleMs(SYN_RETRANSMISSION_MS, () -> attemptHandshake(client, endpoint, service, deadlineMs));
         }
     }
 

@@ -4,6 +4,7 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,13 +53,15 @@ public final class SimulatedNode {
     /** Starts a process. Code whose start-up may hit an injected fault belongs in a task of the returned loop. */
     public NodeRuntime start() {
         Invariants.checkState(process == null, "nodeId=%d is already running", nodeId);
-        SimulatedProcess started = new SimulatedProcess(simulation, this, random.nextLong(MAX_CLOCK_ORIGIN_NANOS));
+        long clockOriginNanos = random.nextLong(MAX_CLOCK_ORIGIN_NANOS);
+        SplittableRandom processRandom = random.split();
+        ExitReport exitReport = new ExitReport(nodeId, new UUID(processRandom.nextLong(), processRandom.nextLong()));
+        SimulatedProcess started = new SimulatedProcess(simulation, this, exitReport, clockOriginNanos);
         process = started;
         powered = true;
-        SplittableRandom processRandom = random.split();
         return new NodeRuntime(
                 nodeId,
-                new UUID(processRandom.nextLong(), processRandom.nextLong()),
+                exitReport.computeProcessId(),
                 started.getStateLoop(),
                 started::startLoop,
                 disk,
@@ -72,6 +75,14 @@ public final class SimulatedNode {
     public void kill() {
         disk.closeAllFiles();
         stopProcess();
+    }
+
+    /** Like {@link #kill}, but no exit is reported. */
+    public void killWithWatchdog() {
+        if (process != null) {
+            process.getExitRecipientIds().clear();
+        }
+        kill();
     }
 
     /** Cuts the power. The proof files are lost, unsynced writes may be, and peers get no response until the next {@link #start}. */
@@ -181,6 +192,11 @@ public final class SimulatedNode {
 
     public boolean isPowered() {
         return powered;
+    }
+
+    @Nullable
+    SimulatedProcess findProcess() {
+        return process;
     }
 
     @Nullable

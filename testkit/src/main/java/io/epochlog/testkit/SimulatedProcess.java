@@ -2,6 +2,7 @@ package io.epochlog.testkit;
 
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
@@ -9,12 +10,17 @@ import io.epochlog.runtime.network.PeerService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link SimulatedNode}, from its start to its stop. No task of a stopped process runs. */
 final class SimulatedProcess implements PeerNetwork {
+    private final ExitReport exitReport;
+    private final Set<Integer> exitRecipientIds = new TreeSet<>();
     private final Simulation simulation;
     private final SimulatedNode node;
     private final long clockOriginNanos;
@@ -24,9 +30,12 @@ final class SimulatedProcess implements PeerNetwork {
     private boolean alive = true;
     private boolean paused;
 
-    SimulatedProcess(Simulation simulation, SimulatedNode node, long clockOriginNanos) {
+    private Consumer<ExitReport> exitListener = _ -> {};
+
+    SimulatedProcess(Simulation simulation, SimulatedNode node, ExitReport exitReport, long clockOriginNanos) {
         this.simulation = simulation;
         this.node = node;
+        this.exitReport = exitReport;
         this.clockOriginNanos = clockOriginNanos;
         stateLoop = new SimulatedLoop(simulation, this, SimulatedNode.STATE_THREAD_NAME, () -> 0);
         loops.add(stateLoop);
@@ -40,6 +49,24 @@ final class SimulatedProcess implements PeerNetwork {
     @Override
     public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
         acceptors.put(service, acceptor);
+    }
+
+    @Override
+    public void listenForExits(Consumer<ExitReport> listener) {
+        exitListener = listener;
+    }
+
+    void deliverExitReport(ExitReport report) {
+        getStateLoop().execute(() -> exitListener.accept(report));
+    }
+
+    ExitReport getExitReport() {
+        return exitReport;
+    }
+
+    /** Returns the nodes to which this process has established a CONTROL connection. */
+    Set<Integer> getExitRecipientIds() {
+        return exitRecipientIds;
     }
 
     @Nullable

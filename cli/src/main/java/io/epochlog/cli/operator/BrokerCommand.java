@@ -25,7 +25,8 @@ import picocli.CommandLine.Spec;
             BrokerAwaitSafeStopCommand.class,
             BrokerDrainCommand.class,
             BrokerDecommissionCommand.class,
-            BrokerCommand.DeclareLostCommand.class
+            BrokerCommand.DeclareLostCommand.class,
+            BrokerDeclareStoppedCommand.class
         })
 public final class BrokerCommand {
     record BrokerRow(

@@ -74,6 +74,7 @@ public final class ControllerClient implements ControllerChannel {
     private @Nullable UUID directoryClusterId;
     private int sequence;
     private boolean draining;
+    private boolean wasRegistered;
     private @Nullable Attempt attempt;
     private ControllerMessage.@Nullable Registered registration;
     private @Nullable BrokerIncarnation identity;
@@ -323,7 +324,7 @@ public final class ControllerClient implements ControllerChannel {
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
-                    processId, sequence, links.getStatedIncarnation(), profile, attempt.report()));
+                    processId, sequence, links.getStatedIncarnation(), profile, attempt.report(), wasRegistered));
         }
     }
 
@@ -462,6 +463,7 @@ public final class ControllerClient implements ControllerChannel {
             Runnable onRegistered = attempt.onRegistered();
             attempt = null;
             identity = new BrokerIncarnation(runtime.nodeId(), registration.incarnation());
+            wasRegistered = true;
             LOG.info("Registered as {} in clusterId={}", identity, registration.clusterId());
             onRegistered.run();
         }

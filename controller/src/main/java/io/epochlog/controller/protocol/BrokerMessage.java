@@ -44,10 +44,23 @@ public sealed interface BrokerMessage {
      * @param sequence numbers the registrations of the process from 1; with {@code processId} it identifies a resend
      * @param previousIncarnation from the latest {@code Status}. A registration is a compare-and-set on it, so that a
      *     delayed message of a process that has ended cannot replace its successor.
+     * @param wasRegistered whether this process has acted as an earlier incarnation, which it has given up
      */
     @WireTag(2)
-    record Register(UUID processId, int sequence, long previousIncarnation, BrokerProfile profile, DiskReport report)
-            implements BrokerMessage {}
+    record Register(
+            UUID processId,
+            int sequence,
+            long previousIncarnation,
+            BrokerProfile profile,
+            DiskReport report,
+            @Since(4) boolean wasRegistered)
+            implements BrokerMessage {
+        /** Creates the first registration of a process. */
+        public Register(
+                UUID processId, int sequence, long previousIncarnation, BrokerProfile profile, DiskReport report) {
+            this(processId, sequence, previousIncarnation, profile, report, false);
+        }
+    }
 
     /** Answered with {@code HeartbeatAck}. Proposals and requests are accepted only after a valid heartbeat. */
     @WireTag(3)

@@ -6,6 +6,7 @@ import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the controller keeps about a broker beyond the image. It outlives the broker's removal, so that incarnation
@@ -14,14 +15,28 @@ import java.util.UUID;
  * @param registration the latest registration
  * @param losses the evidence for R8
  * @param declaredLost whether an operator declared the latest incarnation lost
+ * @param endedIncarnations incarnations that are proven or declared to acknowledge no more writes
  */
-public record BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
+public record BrokerEvidence(
+        Registration registration,
+        Losses losses,
+        boolean declaredLost,
+        boolean decommissioning,
+        @Since(4) @Nullable IncarnationRange endedIncarnations) {
+    public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
+        this(registration, losses, declaredLost, decommissioning, null);
+    }
+
+    public BrokerEvidence withEndedIncarnations(IncarnationRange value) {
+        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, value);
+    }
+
     public BrokerEvidence withDeclaredLost(boolean value) {
-        return new BrokerEvidence(registration, losses, value, decommissioning);
+        return new BrokerEvidence(registration, losses, value, decommissioning, endedIncarnations);
     }
 
     public BrokerEvidence withDecommissioning(boolean value) {
-        return new BrokerEvidence(registration, losses, declaredLost, value);
+        return new BrokerEvidence(registration, losses, declaredLost, value, endedIncarnations);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.epochlog.controller.state;
 
 import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -84,12 +85,14 @@ public final class EpochLineage {
     }
 
     /** Returns an upper bound of the common prefix of two logs. A later epoch of {@code higherEnd} begins at or after its end. */
-public long findMaxCommonOffset(LogPosition lowerEnd, LogPosition higherEnd) {
-return listAncestry(higherEnd.epoch(), Integer.MAX_VALUE).stream().filter(entry -> entry.epoch() > lowerEnd.epoch())
-.mapToLong(LineageEntry::startOffset).reduce(Math.min(lowerEnd.offset(), higherEnd.offset()), Math::min);
-}
+    public long findMaxCommonOffset(LogPosition lowerEnd, LogPosition higherEnd) {
+        return listAncestry(higherEnd.epoch(), Integer.MAX_VALUE).stream()
+                .filter(entry -> entry.epoch() > lowerEnd.epoch())
+                .mapToLong(LineageEntry::startOffset)
+                .reduce(Math.min(lowerEnd.offset(), higherEnd.offset()), Math::min);
+    }
 
-public @Nullable PrunedRange findPrunedRange() {
+    public @Nullable PrunedRange findPrunedRange() {
         return findPrunedRange(decodeEntries());
     }
 

@@ -110,6 +110,8 @@ public final class OperatorHandler implements RequestDecoder {
                 new RangeChecksummer(context, range, callback).readNextBatches();
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
                 forwardRequest(new ControllerRequest.DeclareLost(broker), exchange, callback);
+            case OperatorRequest.DeclareStopped(BrokerIncarnation successor) ->
+                forwardRequest(new ControllerRequest.DeclareStopped(successor), exchange, callback);
             case OperatorRequest.ForceElection(PartitionId partitionId, int brokerId) ->
                 forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), exchange, callback);
             case OperatorRequest.SetDraining(int brokerId, boolean draining) ->

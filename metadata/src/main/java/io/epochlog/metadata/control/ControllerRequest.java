@@ -73,6 +73,11 @@ public sealed interface ControllerRequest {
     @WireTag(6)
     record DeclareLost(BrokerIncarnation broker) implements ControllerRequest {}
 
+    /** The operator states that no process of the broker before {@code successor} still runs. */
+    @WireTag(540)
+    @Since(4)
+    record DeclareStopped(BrokerIncarnation successor) implements ControllerRequest {}
+
     /** R9: elects {@code brokerId}, or with -1 the live replica with the highest position, on a leaderless partition. */
     @WireTag(7)
     record ForceElection(PartitionId partitionId, int brokerId) implements ControllerRequest {}

@@ -13,8 +13,5 @@ public interface PeerListener {
     /** More bytes have arrived, and end inside a message. On a slow link they are the only sign of progress. */
     default void handlePartialMessage() {}
 
-    /** The other side has closed an established connection in order, with a FIN and not a reset. {@link #handleClose} follows. */
-    default void handleEndOfStream() {}
-
     void handleClose(CloseReason reason);
 }

@@ -1,5 +1,6 @@
 package io.epochlog.runtime.network;
 
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Connections between nodes. All calls and callbacks happen on the state thread; no callback runs inside a call. */
@@ -12,4 +13,7 @@ public interface PeerNetwork {
 
     /** Accepts connections for {@code service}; until this call they are closed as {@link CloseReason#CLOSED}. */
     void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor);
+
+    /** Passes on the reports that reach this node. Their senders are not authenticated. */
+    void listenForExits(Consumer<ExitReport> listener);
 }

@@ -4,7 +4,12 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochlog.server.os.Linux;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Makes other nodes learn of this process's end before its clients do. Linux releases the descriptors of a killed process from
@@ -32,6 +37,32 @@ public final class CloseOrder {
             if (duplicate >= 0) {
                 var _ = channel.closeFuture().addListener(_ -> Linux.closeDescriptor(duplicate));
             }
+        }
+    }
+
+    /** Likewise for the pipe to the standard input of {@code child}. Returns what closes the duplicate. */
+    public static Runnable closeInputFirstAtExit(Process child) {
+        Optional<Path> pipe = readDescriptorTarget(Path.of("/proc/" + child.pid() + "/fd/0"));
+        try (Stream<Path> links = Files.list(Path.of("/proc/self/fd"))) {
+            Optional<Integer> duplicate = links.filter(
+                            link -> pipe.isPresent() && pipe.equals(readDescriptorTarget(link)))
+                    .findFirst()
+                    .map(link -> Linux.duplicateDescriptor(
+                            Integer.parseInt(link.getFileName().toString()), MIN_DESCRIPTOR))
+                    .filter(descriptor -> descriptor >= 0);
+            return () -> duplicate.ifPresent(Linux::closeDescriptor);
+        } catch (IOException _) {
+            // Without a free descriptor, the exit is only reported later.
+            return () -> {};
+        }
+    }
+
+    /** Returns nothing if the descriptor has been closed. */
+    private static Optional<Path> readDescriptorTarget(Path link) {
+        try {
+            return Optional.of(Files.readSymbolicLink(link));
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 }

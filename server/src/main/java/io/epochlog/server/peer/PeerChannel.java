@@ -234,7 +234,6 @@ final class PeerChannel implements PeerConnection {
 
     /** Splits the input into the handshake and messages. A message is passed on as a view of the read buffer. */
     private final class Decoder extends ByteToMessageDecoder {
-        private boolean readFailed;
 
         Decoder() {
             // By default the buffer keeps the delivered messages of 16 reads, and outgrows the allocator's pool.
@@ -287,15 +286,13 @@ final class PeerChannel implements PeerConnection {
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
-            if (established && !readFailed && listener != null) {
-                loop.runGuarded(listener::handleEndOfStream);
-            }
+
             abort(CloseReason.CLOSED);
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            readFailed = true;
+
             String tlsFailure = TlsContext.describeFailure(cause);
             if (tlsFailure != null && !closed) {
                 reject(tlsFailure);

@@ -3,6 +3,7 @@ package io.epochlog.server.peer;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.MessageFraming;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
@@ -14,7 +15,6 @@ import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
 import io.epochlog.server.security.PeerTls;
-import io.epochlog.server.security.TlsContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import java.net.ConnectException;
@@ -23,6 +23,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
     private int maxPendingCount = MAX_PENDING_CONNECTIONS;
     private int acceptedCount;
+    private Consumer<ExitReport> exitListener = _ -> {};
+    private BiConsumer<Integer, InetSocketAddress> controlAddressListener = (_, _) -> {};
 
     /** The {@code connectTimeoutMs} covers name resolution, the TCP connect and the handshake. */
     public TcpPeerNetwork(
@@ -88,6 +92,16 @@ public final class TcpPeerNetwork implements PeerNetwork {
     }
 
     @Override
+    public void listenForExits(Consumer<ExitReport> listener) {
+        exitListener = listener;
+    }
+
+    /** {@code listener} gets the node ID and address of each CONTROL connection that this node establishes. Call before the first. */
+    public void setControlAddressListener(BiConsumer<Integer, InetSocketAddress> listener) {
+        controlAddressListener = listener;
+    }
+
+    @Override
     public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
         Handshake offer = Handshake.createOffer(versions, service, localNodeId, nodeId);
         PeerChannel connection = new PeerChannel(
@@ -119,7 +133,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
             connection.abort(CloseReason.CLOSED);
             return;
         }
-        registerChannel(connection, channel, tls == null ? null : tls.initiator());
+        connection.attachChannel(channel, tls == null ? null : tls.initiator());
+        registerChannel(channel);
         var _ = channel.connect(address)
                 .addListener(result -> loop.runGuarded(() -> {
                     if (result.isSuccess()) {
@@ -161,11 +176,15 @@ public final class TcpPeerNetwork implements PeerNetwork {
             acceptedCount--;
             pendingConnections.remove(connection);
         });
-        registerChannel(connection, channel, tls == null ? null : tls.acceptor());
+        connection.attachChannel(channel, tls == null ? null : tls.acceptor());
+        channel.pipeline().addFirst(new ExitReportDecoder(report -> {
+            connection.abort(CloseReason.CLOSED);
+            loop.runGuarded(() -> exitListener.accept(report));
+        }));
+        registerChannel(channel);
     }
 
-    private void registerChannel(PeerChannel connection, Channel channel, @Nullable TlsContext context) {
-        connection.attachChannel(channel, context);
+    private void registerChannel(Channel channel) {
         var _ = loop.getNettyLoop().register(channel);
         CloseOrder.closeFirstAtExit(channel);
     }
@@ -198,6 +217,10 @@ public final class TcpPeerNetwork implements PeerNetwork {
                 || confirmed.receiverId() != offer.receiverId()
                 || confirmed.serviceIndex() != offer.serviceIndex()) {
             throw new MalformedDataException("answer=" + answer + " does not match offer=" + offer);
+        }
+        if (offer.serviceIndex() == Handshake.getServiceIndex(PeerService.CONTROL)
+                && connection.getChannel().remoteAddress() instanceof InetSocketAddress address) {
+            controlAddressListener.accept(offer.receiverId(), address);
         }
         establishConnection(connection, answer);
     }

@@ -14,11 +14,11 @@ record ConnectionAddresses(InetSocketAddress localAddress, InetSocketAddress cli
         return formatAddress(localAddress) + " " + formatAddress(clientAddress);
     }
 
-    private static InetSocketAddress parseAddress(String host, String port) {
+    static InetSocketAddress parseAddress(String host, String port) {
         return new InetSocketAddress(InetAddress.ofLiteral(host), Integer.parseInt(port));
     }
 
-    private static String formatAddress(InetSocketAddress address) {
+    static String formatAddress(InetSocketAddress address) {
         return address.getAddress().getHostAddress() + " " + address.getPort();
     }
 }

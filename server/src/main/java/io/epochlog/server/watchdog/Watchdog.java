@@ -2,6 +2,9 @@ package io.epochlog.server.watchdog;
 
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.network.ExitReport;
+import io.epochlog.server.loop.CloseOrder;
+import io.epochlog.server.peer.ExitReportDecoder;
 import io.netty.channel.Channel;
 import java.io.BufferedWriter;
 import java.io.File;
@@ -10,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -19,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The broker's end of its {@link WatchdogProcess}. It sends the state thread's heartbeats and the list of client
- * connections through a pipe, and logs what the process reports. No caller blocks.
+ * The broker's end of its {@link WatchdogProcess}. It sends the state thread's heartbeats, the list of client
+ * connections, and the exit report with its recipients through a pipe, and logs what the process reports. No caller blocks.
  */
 public final class Watchdog {
     private static final Logger LOGGER = LoggerFactory.getLogger(Watchdog.class);
@@ -36,9 +40,15 @@ public final class Watchdog {
     /** The input of the current process. Replaced and filled on the state thread. */
     private BlockingQueue<String> lines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
 
+    /** Confined to the state thread. */
+    private final Map<Integer, String> linesByControllerId = new HashMap<>();
+
+    private final String exitReportLine;
     private volatile boolean active;
 
-    public Watchdog(Metrics metrics) {
+    public Watchdog(Metrics metrics, ExitReport exitReport) {
+        exitReportLine = WatchdogProcess.EXIT_REPORT_PREFIX
+                + HexFormat.of().formatHex(ExitReportDecoder.encodeReport(exitReport));
         metrics.registerGauge(
                 "watchdog_active",
                 "1 while the watchdog can disconnect the clients of a frozen broker.",
@@ -64,6 +74,15 @@ public final class Watchdog {
         return () -> {};
     }
 
+    /** Makes {@code address} a recipient of the exit report. Runs on the state thread. */
+    public void trackController(int controllerId, InetSocketAddress address) {
+        String line =
+                WatchdogProcess.CONTROLLER_PREFIX + controllerId + " " + ConnectionAddresses.formatAddress(address);
+        if (!line.equals(linesByControllerId.put(controllerId, line))) {
+            lines.offer(line);
+        }
+    }
+
     private void startAttempt(EventLoop stateLoop, List<Integer> kafkaPorts, long restartDelayMs) {
         Thread.ofPlatform().daemon().name("watchdog").start(() -> {
             try {
@@ -86,11 +105,15 @@ public final class Watchdog {
         BlockingQueue<String> processLines = new LinkedBlockingQueue<>(MAX_QUEUED_LINES);
         stateLoop.execute(() -> {
             lines = processLines;
+            lines.offer(exitReportLine);
+            linesByControllerId.values().forEach(lines::offer);
             connections.values().forEach(connection -> lines.offer(WatchdogProcess.OPENED_PREFIX + connection));
         });
         Thread pipeThread =
                 Thread.ofPlatform().daemon().name("watchdog-pipe").start(() -> writeLines(process, processLines));
+        Runnable duplicateCloser = CloseOrder.closeInputFirstAtExit(process);
         process.inputReader().lines().forEach(this::handleReport);
+        duplicateCloser.run();
         pipeThread.interrupt();
     }
 
@@ -118,8 +141,10 @@ public final class Watchdog {
                 .redirectErrorStream(true);
     }
 
+    /** Never closes the pipe, because the watchdog would report this process's exit. The JDK closes it after the watchdog's. */
     private static void writeLines(Process process, BlockingQueue<String> lines) {
-        try (BufferedWriter writer = process.outputWriter()) {
+        BufferedWriter writer = process.outputWriter();
+        try {
             while (true) {
                 writer.write(lines.take());
                 writer.newLine();

@@ -14,14 +14,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A child process of a broker that disconnects its clients when the broker cannot. A default client waits 30 s to five
- * minutes on a silent connection, but turns to another broker as soon as the connection ends. The process exits shortly
- * after its standard input closes, which means that the broker has ended.
+ * minutes on a silent connection, but turns to another broker as soon as the connection ends. The end of its standard
+ * input means that the broker has exited. The process then reports that to the controllers, and exits shortly after.
  */
 public final class WatchdogProcess {
     static final long HEARTBEAT_INTERVAL_MS = 100;
     static final String HEARTBEAT = "";
     static final String OPENED_PREFIX = "+";
     static final String CLOSED_PREFIX = "-";
+    static final String EXIT_REPORT_PREFIX = "=";
+    static final String CONTROLLER_PREFIX = "@";
     static final String ACTIVE_REPORT = "active";
     /**
      * By then the controller has elected other leaders. Intervals are counted instead of time, so that a pause of the whole
@@ -33,6 +35,8 @@ public final class WatchdogProcess {
     private final AtomicInteger missedHeartbeatCount = new AtomicInteger();
     /** A client can reuse its port before the broker has reported the close. Confined to the input thread until that ends. */
     private final Map<String, Integer> countsByConnection = new HashMap<>();
+
+    private final ExitReporter exitReporter = new ExitReporter();
 
     private WatchdogProcess() {}
 
@@ -55,6 +59,7 @@ public final class WatchdogProcess {
 
     private void watchBroker(long brokerPid, List<Integer> kafkaPorts) throws InterruptedException {
         Thread inputThread = Thread.ofPlatform().daemon().start(this::readInput);
+        ExitReporter.warmUp();
         // The broker permits access to its descriptors before it sends anything.
         firstLine.join();
         try (FrozenConnections frozenConnections = new FrozenConnections(brokerPid, kafkaPorts)) {
@@ -85,6 +90,7 @@ public final class WatchdogProcess {
             new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
                     .lines()
                     .forEach(this::handleLine);
+            exitReporter.sendReport();
         } finally {
             firstLine.complete(false);
         }
@@ -97,6 +103,10 @@ public final class WatchdogProcess {
         } else if (line.startsWith(CLOSED_PREFIX)) {
             countsByConnection.computeIfPresent(
                     line.substring(CLOSED_PREFIX.length()), (_, count) -> count == 1 ? null : count - 1);
+        } else if (line.startsWith(EXIT_REPORT_PREFIX)) {
+            exitReporter.setReport(line.substring(EXIT_REPORT_PREFIX.length()));
+        } else if (line.startsWith(CONTROLLER_PREFIX)) {
+            exitReporter.putController(line.substring(CONTROLLER_PREFIX.length()));
         } else {
             missedHeartbeatCount.set(0);
         }

@@ -11,6 +11,7 @@ import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
@@ -29,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -122,7 +124,7 @@ class TcpPeerNetworkTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void reportsEndOfStreamAfterFinButNotAfterReset(boolean sendsReset) throws Exception {
+    void reportsCloseAfterFinOrReset(boolean sendsReset) throws Exception {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.getOutputStream()
                     .write(ByteBufUtil.getBytes(
@@ -139,7 +141,21 @@ class TcpPeerNetworkTest {
         }
 
         assertThat(takeNext(acceptorEvents.events)).isEqualTo(CloseReason.CLOSED);
-        assertThat(acceptorEvents.endOfStreamReceived).isEqualTo(!sendsReset);
+    }
+
+    @Test
+    void deliversAnExitReportThatArrivesInPieces() throws Exception {
+        ExitReport report = new ExitReport(7, UUID.randomUUID());
+        runOnLoop(loop, () -> acceptor.listenForExits(acceptorEvents.events::add));
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setTcpNoDelay(true);
+            for (byte value : ExitReportDecoder.encodeReport(report)) {
+                socket.getOutputStream().write(value);
+            }
+
+            assertThat(takeNext(acceptorEvents.events)).isEqualTo(report);
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
     }
 
     @Test
@@ -211,12 +227,6 @@ class TcpPeerNetworkTest {
     private static final class RecordingListener implements PeerListener {
         final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
         volatile RuntimeException failure;
-        volatile boolean endOfStreamReceived;
-
-        @Override
-        public void handleEndOfStream() {
-            endOfStreamReceived = true;
-        }
 
         @Override
         public void handleMessage(ByteBuffer message) {

@@ -127,6 +127,8 @@ enum Mutation {
     DIVERGED_POSITION_IS_NOT_WITHHELD(
             "AFTER_EPOCH_INCREASE",
             Patch.overrideResult("kafka.fetch.FetchCursor#withholdIfDiverged -> isDiverged", false)),
+    UNREACHABLE_ISR_COUNTS_AS_FENCED(
+            Patch.overrideResult("controller.WriteFencing#requireLiveMembers -> noneMatch", false)),
     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
             "no disk has", Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
     /** With the truncation to the lineage, a second forced election cannot restore the deleted records. */

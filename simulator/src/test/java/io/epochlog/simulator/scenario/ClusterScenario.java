@@ -3,6 +3,7 @@ package io.epochlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
@@ -142,6 +143,11 @@ final class ClusterScenario extends Scenario {
         ControllerRequest election = new ControllerRequest.ForceElection(PARTITION_ID, survivorId);
         ControllerReply reply = callController(survivorId, election);
         if (reply instanceof ControllerReply.Failure failure
+                && failure.message().contains("declare-stopped")) {
+            declareStopped(survivorId);
+            reply = callController(survivorId, election);
+        }
+        if (reply instanceof ControllerReply.Failure failure
                 && failure.message().contains("may still acknowledge")
                 && getState().isr().stream()
                         .noneMatch(member -> getNode(member.brokerId()).isPowered())) {
@@ -164,6 +170,14 @@ final class ClusterScenario extends Scenario {
                         new ControllerRequest.DeclareLost(
                                 getImage().findBroker(brokerId).identity())))
                 .isInstanceOf(ControllerReply.Success.class);
+    }
+
+    /** Declares through broker {@code senderId} that only the latest process of each broker can run. */
+    void declareStopped(int senderId) {
+        for (BrokerState broker : getImage().getBrokers()) {
+            assertThat(callController(senderId, new ControllerRequest.DeclareStopped(broker.identity())))
+                    .isInstanceOf(ControllerReply.Success.class);
+        }
     }
 
     void recoverBrokers(int... brokerIds) {

@@ -220,7 +220,6 @@ final class ConsumerHazardsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void leaderWhosePeerProxyStopsReportsNoEndOfTheLog() {
         ClusterScenario scenario = new ClusterScenario();
 

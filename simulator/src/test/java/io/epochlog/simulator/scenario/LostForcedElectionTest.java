@@ -78,6 +78,7 @@ final class LostForcedElectionTest {
     @Test
     void committedOffsetsAreNotReusedIfTheOnlyLogWithTheirEpochIsDown() {
         stopOnlyLogWithTheLastEpoch();
+        scenario.declareStopped(A);
         assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, A)))
                 .asString()
                 .contains("brokers [2] have not reported their logs");
@@ -123,33 +124,34 @@ final class LostForcedElectionTest {
     }
 
     @Test
-void uncommittedTailsOfTwoEarlierLeadersNeedNoForcedElection() {
-scenario.commitRecords(A, 4);
-scenario.runForMs(2_000);
-scenario.partitionNode(A, List.of(B, C));
-scenario.sendRecords(A, 10);
-scenario.awaitLog("1:[0,14)", A);
-scenario.getNode(A).kill();
-scenario.awaitLeader(2, B);
-scenario.waitUntil(() -> scenario.isEpochCommitted(B, PARTITION_ID));
-scenario.partitionNode(B, List.of(C));
-scenario.sendRecords(B, 5);
-scenario.awaitLog("1:[0,4) 2:[4,9)", B);
-scenario.getNode(B).kill();
-scenario.awaitLeader(3, C);
-scenario.awaitLog("1:[0,4) 2:[4,4) 3:[4,4)", C);
-scenario.runForMs(500);
-scenario.simulation.getNetwork().unblockAllLinks();
+    void uncommittedTailsOfTwoEarlierLeadersNeedNoForcedElection() {
+        scenario.commitRecords(A, 4);
+        scenario.runForMs(2_000);
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.sendRecords(A, 10);
+        scenario.awaitLog("1:[0,14)", A);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(B, PARTITION_ID));
+        scenario.partitionNode(B, List.of(C));
+        scenario.sendRecords(B, 5);
+        scenario.awaitLog("1:[0,4) 2:[4,9)", B);
+        scenario.getNode(B).kill();
+        scenario.awaitLeader(3, C);
+        scenario.awaitLog("1:[0,4) 2:[4,4) 3:[4,4)", C);
+        scenario.runForMs(500);
+        scenario.simulation.getNetwork().unblockAllLinks();
 
-recoverWithoutNewestImage(false);
+        recoverWithoutNewestImage(false);
 
-scenario.waitUntil(scenario.cluster::isHealthy);
-assertThat(commitNextRecord()).isEqualTo(4);
-}
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(commitNextRecord()).isEqualTo(4);
+    }
 
-private void forceElectionOfOfflinePartition() {
+    private void forceElectionOfOfflinePartition() {
         scenario.runForMs(10_000);
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        scenario.declareStopped(A);
         assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, A)))
                 .isInstanceOfSatisfying(
                         ControllerReply.Failure.class,

@@ -33,6 +33,7 @@ final class LostLogRecoveryTest {
 
     @Test
     void forcedElectionKeepsEveryRecord() {
+        scenario.declareStopped(A);
         assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
                 .isInstanceOf(ControllerReply.Success.class);
 

@@ -5,6 +5,7 @@ import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -71,6 +73,11 @@ final class SessionProxy {
             @Override
             public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
                 network.listen(service, acceptor);
+            }
+
+            @Override
+            public void listenForExits(Consumer<ExitReport> listener) {
+                network.listenForExits(listener);
             }
         };
     }

@@ -1,0 +1,115 @@
+package io.epochlog.controller;
+
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.state.BrokerEvidence;
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.IncarnationRange;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.network.ExitReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows which incarnations can acknowledge no more writes. The only evidence is the watchdog's exit report, the process's own
+ * next registration, a proven restart, or an operator's declaration. A timeout, a closed or refused connection, and another
+ * process's registration are none: a partition, a proxy or a replacement causes the same. Confined to the state thread.
+ */
+final class ExitEvidence {
+    private static final Logger LOG = LoggerFactory.getLogger(ExitEvidence.class);
+
+    /** Standbys receive exit reports too. Below feature version 4, the log holds nothing of this. */
+    private final Map<Integer, IncarnationRange> localRangesByBrokerId = new HashMap<>();
+
+    /** Returns whether {@code report} is that of a registered process. */
+    boolean recordExit(ControllerState state, ExitReport report) {
+        BrokerEvidence evidence = state.findEvidence(report.nodeId());
+        if (evidence == null || !evidence.registration().processId().equals(report.computeProcessId())) {
+            return false;
+        }
+        addLocalRange(
+                report.nodeId(),
+                IncarnationRange.createSingleton(evidence.registration().incarnation()));
+        return true;
+    }
+
+    /** Returns the ended incarnations once {@code message} has replaced the registration in {@code state} with {@code successor}. */
+    IncarnationRange assessRegistration(
+            ControllerState state, BrokerIncarnation successor, BrokerMessage.Register message) {
+        BrokerEvidence previous = state.findEvidence(successor.brokerId());
+        if (previous == null) {
+            return new IncarnationRange(0, successor.incarnation());
+        }
+        long incarnation = previous.registration().incarnation();
+        UUID processId = previous.registration().processId();
+        // R16: a recovered registration has no process ID, and stands for all incarnations before it.
+        boolean recovered = Generations.isRecoveredIncarnation(incarnation);
+        boolean sameProcess = recovered ? message.wasRegistered() : processId.equals(message.processId());
+        IncarnationRange range = getEndedRange(state, successor.brokerId());
+        return sameProcess
+                        || previous.declaredLost()
+                        || message.report().provenProcessIds().contains(processId)
+                ? range.mergeRange(new IncarnationRange(recovered ? 0 : incarnation, incarnation + 1))
+                : range;
+    }
+
+    /** The operator's statement that no incarnation before {@code successor} runs. */
+    void declareStopped(WriteBatch batch, BrokerIncarnation successor) {
+        BrokerIncarnation latest = RequestException.requireBroker(batch.getImage(), successor.brokerId())
+                .identity();
+        if (successor.incarnation() < 1 || successor.incarnation() > latest.incarnation()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST, "the latest incarnation is " + latest + ", not " + successor);
+        }
+        recordRange(batch, successor.brokerId(), new IncarnationRange(0, successor.incarnation()));
+        batch.addCommitCallback(() -> LOG.warn("The processes before broker {} were declared stopped", successor));
+    }
+
+    /** Writes to the log what only this controller knows. */
+    void replicateEvidence(WriteBatch batch, int brokerId) {
+        BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
+        IncarnationRange range = getEndedRange(batch.getState(), brokerId);
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V4 && !range.equals(evidence.endedIncarnations())) {
+            recordRange(batch, brokerId, range);
+        }
+    }
+
+    void recordRange(WriteBatch batch, int brokerId, IncarnationRange endedRange) {
+        IncarnationRange range = getEndedRange(batch.getState(), brokerId).mergeRange(endedRange);
+        if (batch.getImage().getFeatureVersion() >= FeatureVersion.V4) {
+            batch.addRecord(new ControllerRecord.PutEvidence(
+                    brokerId, batch.getState().getEvidence(brokerId).withEndedIncarnations(range)));
+        } else {
+            batch.addCommitCallback(() -> addLocalRange(brokerId, range));
+        }
+    }
+
+    boolean hasEnded(ControllerState state, BrokerIncarnation member) {
+        BrokerEvidence evidence = state.findEvidence(member.brokerId());
+        return evidence != null
+                && (getEndedRange(state, member.brokerId()).containsIncarnation(member.incarnation())
+                        || (evidence.declaredLost() && evidence.registration().incarnation() == member.incarnation()));
+    }
+
+    /** Returns the last incarnation before {@code successor} that is not known to have ended, or -1. */
+    long findUnendedPredecessor(ControllerState state, BrokerIncarnation successor) {
+        IncarnationRange range = getEndedRange(state, successor.brokerId());
+        return (range.containsIncarnation(successor.incarnation() - 1) ? range.start() : successor.incarnation()) - 1;
+    }
+
+    private IncarnationRange getEndedRange(ControllerState state, int brokerId) {
+        return Objects.requireNonNullElse(state.getEvidence(brokerId).endedIncarnations(), IncarnationRange.NONE)
+                .mergeRange(localRangesByBrokerId.getOrDefault(brokerId, IncarnationRange.NONE));
+    }
+
+    private void addLocalRange(int brokerId, IncarnationRange range) {
+        localRangesByBrokerId.merge(brokerId, range, IncarnationRange::mergeRange);
+    }
+}
