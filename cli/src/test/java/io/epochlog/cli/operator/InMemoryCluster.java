@@ -91,7 +91,7 @@ final class InMemoryCluster implements OperatorTransport {
                                 -1,
                                 -1,
                                 0,
-                                List.of()))));
+                                gaps.gaps()))));
             case OperatorRequest.DescribeReplicas _ ->
                 new OperatorResponse.Replicas(List.of(new ReplicaState(
                         new PartitionId(TOPIC_ID, 0),
