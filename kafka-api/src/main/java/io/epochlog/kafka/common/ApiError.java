@@ -5,6 +5,10 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** A Kafka error code with a message that names the cause. */
 public record ApiError(Errors error, String message) {
+    /** A broker can learn of a new topic later than a client. The client's next Metadata request settles it. */
+    public static final ApiError UNKNOWN_PRODUCE_PARTITION =
+            new ApiError(Errors.NOT_LEADER_OR_FOLLOWER, "this broker knows no such topic or partition");
+
     public static final ApiError CONTROLLER_UNREACHABLE =
             new ApiError(Errors.REQUEST_TIMED_OUT, "no controller answered in time");
 

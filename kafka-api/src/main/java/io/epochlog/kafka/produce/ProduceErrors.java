@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceErrors {
     static final ApiError NOT_LEADER =
             new ApiError(Errors.NOT_LEADER_OR_FOLLOWER, "this broker does not lead the partition");
-    /** A broker can learn of a new topic later than a client. The client's next Metadata request settles it. */
-    public static final ApiError UNKNOWN_PARTITION =
-            new ApiError(Errors.NOT_LEADER_OR_FOLLOWER, "this broker knows no such topic or partition");
 
     static final ApiError DELETED_TOPIC = new ApiError(Errors.UNKNOWN_TOPIC_ID, "the topic was deleted");
 

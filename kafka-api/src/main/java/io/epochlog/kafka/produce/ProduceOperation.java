@@ -198,7 +198,7 @@ final class ProduceOperation implements ResponseFrame {
                 }
             } else if (entry == null) {
                 boolean deleted = context.getImage().isTopicDeleted(topicKey.getId());
-                setError(deleted ? ProduceErrors.DELETED_TOPIC : ProduceErrors.UNKNOWN_PARTITION);
+                setError(deleted ? ProduceErrors.DELETED_TOPIC : ApiError.UNKNOWN_PRODUCE_PARTITION);
             } else {
                 appendBatch(entry, batch);
             }
@@ -219,7 +219,7 @@ final class ProduceOperation implements ResponseFrame {
                         && partitionIndex < entry.topic().partitions().size();
                 // This broker can become the leader before the next batch arrives.
                 applyRetryOrder(entry.topic(), AppendResult.Status.NOT_LEADER);
-                setError(known ? ProduceErrors.NOT_LEADER : ProduceErrors.UNKNOWN_PARTITION);
+                setError(known ? ProduceErrors.NOT_LEADER : ApiError.UNKNOWN_PRODUCE_PARTITION);
                 addLeaderHint(entry.topic());
                 return;
             }

@@ -2,7 +2,6 @@ package io.epochlog.kafka.security;
 
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.KafkaIds;
-import io.epochlog.kafka.produce.ProduceErrors;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -76,7 +75,7 @@ final class TopicAccessRules {
         return error != null
                         && error.error() == Errors.UNKNOWN_TOPIC_ID
                         && !check.getImage().isTopicDeleted(KafkaIds.toUuid(topic.topicId()))
-                ? ProduceErrors.UNKNOWN_PARTITION
+                ? ApiError.UNKNOWN_PRODUCE_PARTITION
                 : error;
     }
 
