@@ -33,11 +33,17 @@ The recreation checker failed before the deletion markers existed.
 | e2f75f7a | Clocks of some or all nodes moved by 30 minutes | 270,585 | Records expired after 7.7 of 15 s: the known issue of 0.3.3 |
 | c25b4dc4 | Kills and reboots during an upgrade with SCRAM | 298,279 | Passed |
 | 15ae7c22 | Ordinary | 213,681 | History correct; `cluster verify` met a compaction pass four times, so the test now repeats it for 40 s |
+| Draft of 9b32924f | The same clock faults and seed as on e2f75f7a | 207,364 | Passed |
+| Draft of 9b32924f | Kills, empty disks and `cluster recover` during an upgrade, without transactions or compaction | 444,838 | Passed |
+| Draft of 8b754aec | Lost responses and an empty disk, beside a second cluster and a build | Not checked | Failed: not healthy within 75 s. The broker's event loop stalled, and it was marked slow for 60 s |
+| Both drafts, merged | Ordinary | 175,913 | Passed |
 
 | Other check | Commit | Result |
 |---|---|---|
 | Streams with 12 broker kills, and one instance's state deleted | ac11757c | 151,220 outputs exact |
 | Streams with reboots, isolation and an empty disk | 7de9b78d | 182,520 outputs exact |
+| Streams with broker kills | Both drafts, merged | 236,880 outputs exact |
+| Election after a kill; with the watchdog killed or paused too | Draft of 8b754aec | 0.1 to 0.2 s; 0.9 to 1.0 s. 0.3.3: at most 0.15 s |
 | Seven recreations under faults | cda85ce3 | 28,542 records, none skipped |
 | Protected groups, fencing, timeouts and defaults, through `cluster recover` | 588cc756 | Passed |
 | Outages with two old disks, a dead broker, an empty disk, or restored controllers | cda85ce3, 7c34ac6e | Passed |
@@ -62,6 +68,7 @@ in the one case with a debug log, followed a batch that the client had numbered 
 - A transactional producer may fail, and is then replaced. KafkaJS's transactions got `INVALID_RECORD` in four histories; this was not diagnosed.
 - kafka-python's transactional calls hung after broker failures, so they have a timeout of 12 s. By its source, it drops the request if
   connecting to the coordinator raises an exception.
+- On 15ae7c22, one librdkafka abort without a flush took 60 s after leader changes, until its batches timed out. This was not diagnosed.
 - A transaction with an unknown outcome counts as committed if the final read has any of its records.
 - Groups may receive a record again. Only the Java readers compare whole values.
 - After a recreation, kafka-python can wait for its next metadata refresh, which that test shortens to 5 s.
