@@ -33,7 +33,7 @@ final class RetentionTask {
 
     private final ReplicationContext context;
     private final MetadataRefresher refresher;
-    private final SequencedMap<Leader, ObservedAges> leaders = new LinkedHashMap<>();
+    private final SequencedMap<Leader, LeaderState> leaders = new LinkedHashMap<>();
     private long nextReleaseMs;
 
     RetentionTask(ReplicationContext context, MetadataRefresher refresher) {
@@ -44,7 +44,11 @@ final class RetentionTask {
     /** Sets whether the leader's topic has a retention limit. Other leaders cost nothing. */
     void setEnabled(Leader leader, boolean enabled) {
         if (enabled) {
-            leaders.computeIfAbsent(leader, _ -> new ObservedAges());
+            leaders.computeIfAbsent(
+                    leader,
+                    _ -> new LeaderState(
+                            new ObservedAges(),
+                            new ExpiryDelay(context.getLoop().getMonotonicMs())));
         } else {
             leaders.remove(leader);
         }
@@ -125,14 +129,19 @@ final class RetentionTask {
         OptionalLong timeMs = context.retentionClock().findExpiryTimeMs();
         boolean releaseAllowed = context.getLoop().getMonotonicMs() >= nextReleaseMs;
         List<Expiry> expiries = new ArrayList<>();
-        leaders.forEach((leader, observedAges) -> {
+        leaders.forEach((leader, state) -> {
             TopicConfig config = leader.getConfig();
             if (leader.isEpochCommitted()
                     && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
                 long offset = Math.max(
                         findDueOffset(leader.getLog(), timeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
-                        findObservedOffset(leader, observedAges, timeMs));
-                if (offset > leader.getLog().getLogStartOffset()) {
+                        findObservedOffset(leader, state.observedAges(), timeMs));
+                if (offset > leader.getLog().getLogStartOffset()
+                        && (context.store().isDiskFull()
+                                || !state.delay()
+                                        .updateDelayed(
+                                                leader.getLog().hasDamageBelow(offset),
+                                                context.getLoop().getMonotonicMs()))) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
             }
@@ -201,6 +210,8 @@ final class RetentionTask {
                 .sum();
         return retentionBytes < 0 ? -1 : Math.min(retentionBytes, Long.MAX_VALUE - gapBytes) + gapBytes;
     }
+
+    private record LeaderState(ObservedAges observedAges, ExpiryDelay delay) {}
 
     /** The records below {@code offset} were due under {@code config} at {@code timeMs}. */
     private record Expiry(Leader leader, TopicConfig config, OptionalLong timeMs, long offset) {

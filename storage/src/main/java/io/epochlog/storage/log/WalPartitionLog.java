@@ -249,6 +249,11 @@ public final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public boolean hasDamageBelow(long endOffset) {
+        return journal.getRepairs().hasDamageBelow(log, endOffset);
+    }
+
+    @Override
     public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
         return journal.getExports().isLogStartInUse(log)
                 ? getLogStartOffset()
