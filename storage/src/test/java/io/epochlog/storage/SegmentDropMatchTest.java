@@ -7,6 +7,7 @@ import io.epochlog.metadata.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -125,6 +126,23 @@ class SegmentDropMatchTest {
         fixture.evictCache();
 
         assertThat(matchBatch(fixture, createBatch(1, 0, 200, "b"))).isEqualTo(ABSENT);
+    }
+
+    @Test
+    void stampBehindTheWallClockBoundsNoTimestampBelowASnapshot() {
+        StoreFixture fixture = startStore(1);
+        LogSnapshot snapshot =
+                new LogSnapshot(10, List.of(new EpochEntry(0, 0)), LogSnapshot.EMPTY.producerState(), null, null);
+        fixture.awaitCompletion(done -> fixture.getLog().installSnapshot(snapshot, false, done));
+        long nowMs = fixture.node.getWallClockMs();
+        ByteBuffer batch = createBatch(0, 5, nowMs, "b");
+        BatchHeader.assignPosition(batch, 0, 10, 0);
+        fixture.getLog().append(batch, nowMs - 86_400_000);
+        fixture.awaitDurable();
+        fixture.evictCache();
+
+        LogSnapshot copy = fixture.awaitResult(fixture.getLog()::createSnapshot);
+        assertThat(Objects.requireNonNull(copy.droppedTimestamps()).maxMs()).isGreaterThanOrEqualTo(nowMs);
     }
 
     private static StoreFixture startStore(long seed) {

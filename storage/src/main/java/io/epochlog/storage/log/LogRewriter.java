@@ -7,6 +7,7 @@ import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.cache.CachedBatches;
 import io.epochlog.storage.file.DiskThreads;
+import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.ProducerBlocks;
 import io.epochlog.storage.producer.ProducerTracker;
 import io.epochlog.storage.producer.SnapshotCapture;
@@ -120,7 +121,12 @@ final class LogRewriter {
                 List.copyOf(snapshot.history()),
                 content,
                 snapshot.producerFile(),
-                snapshot.droppedTimestamps());
+                snapshot.offset() == 0
+                        ? snapshot.droppedTimestamps()
+                        : DroppedTimestamps.estimateIfUnknown(
+                                snapshot.droppedTimestamps(),
+                                journal.getState().getFeatureVersion(),
+                                context.loop().getWallClockMs()));
         removeSuffix(log.getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
             journal.getProducerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
             onApplied.run();

@@ -13,6 +13,7 @@ import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.file.DiskThreads;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.manifest.LogImage;
+import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.ProducerBlocks;
 import io.epochlog.storage.producer.ProducerRun;
 import io.epochlog.storage.producer.ProducerRunWriter;
@@ -239,8 +240,10 @@ final class LogFlush {
     private void dropSegments(ProducerSnapshot producers) {
         ProducerSnapshot snapshot = producers.droppedTimestamps() != null
                 ? producers
-                : producers.withDroppedTimestamps(
-                        log.computeTimestampsBelow(producers.offset(), openStoredProducers()::findTimestampBound));
+                : producers.withDroppedTimestamps(DroppedTimestamps.estimateIfUnknown(
+                        log.computeTimestampsBelow(producers.offset(), openStoredProducers()::findTimestampBound),
+                        policy.featureVersion(),
+                        context.loop().getWallClockMs()));
         int droppedCount =
                 log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);

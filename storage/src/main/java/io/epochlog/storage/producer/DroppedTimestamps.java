@@ -1,6 +1,8 @@
 package io.epochlog.storage.producer;
 
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.runtime.FeatureVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Upper bounds of the record timestamps below a log's first segment. A renumbered record keeps its timestamp, so a batch
@@ -24,6 +26,14 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
     public static DroppedTimestamps deriveFromAppendTime(long appendTimeMs) {
         long maxMs = appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
         return new DroppedTimestamps(maxMs, maxMs, 0, true);
+    }
+
+    /** From feature version 4, stamps can be far behind the wall clock, so an unknown bound cannot be derived from them later. */
+    public static @Nullable DroppedTimestamps estimateIfUnknown(
+            @Nullable DroppedTimestamps timestamps, int featureVersion, long wallClockMs) {
+        return timestamps == null && featureVersion >= FeatureVersion.V4
+                ? deriveFromAppendTime(wallClockMs)
+                : timestamps;
     }
 
     /** Returns {@code maxMs} for a topic whose limit on timestamps is {@code maxAheadMs}. An estimate assumes the default. */
