@@ -227,13 +227,17 @@ final class TopicOperations {
     /** Ignores an expiry whose epoch, limits or protected groups are outdated. */
     void expireRecords(WriteBatch batch, ControllerRequest.Expiry expiry) {
         batch.runAtomically(() -> {
-            Topic topic = RequestException.requireTopic(
-                    batch.getImage(), expiry.deletion().partitionId().topicId());
-            if (expiry.hasLimitsOf(topic.config())) {
+            if (hasCurrentLimits(batch, expiry)) {
                 deleteRecords(batch, expiry.deletion());
             }
             return new ControllerReply.Success();
         });
+    }
+
+    private static boolean hasCurrentLimits(WriteBatch batch, ControllerRequest.Expiry expiry) {
+        Topic topic = RequestException.requireTopic(
+                batch.getImage(), expiry.deletion().partitionId().topicId());
+        return expiry.hasLimitsOf(topic.config());
     }
 
     private List<List<Integer>> assignPartitions(

@@ -127,8 +127,9 @@ class ProposalTest {
         assertThat(getLineage(1)).containsExactly(new LineageEntry(1, 5, 0), root);
         assertThat(getLineage(2)).containsExactly(new LineageEntry(2, 10, 0), root);
         assertThat(getLineage(3)).isEmpty();
+        // The power loss is a possible rollback, which skips five blocks for each of the four brokers.
         assertThat(cluster.sendRequest(new ControllerRequest.AllocateProducerIds()))
-                .isEqualTo(new ControllerReply.ProducerIdBlock(160_000_000, 4_000_000));
+                .isEqualTo(new ControllerReply.ProducerIdBlock(240_000_000, 4_000_000));
     }
 
     @Test

@@ -62,7 +62,7 @@ enum Mutation {
             Patch.overrideResult("controller.Credibility#isProven -> isProvenSince", true)),
     R11_EXPIRY_WITHOUT_CONFIRMATION(
             "deleted the records below",
-            Patch.overrideResult("controller.TopicOperations#expireRecords -> hasLimitsOf", true)),
+            Patch.overrideResult("controller.TopicOperations#hasCurrentLimits -> hasLimitsOf", true)),
     R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK(
             "deleted the records below",
             Patch.renameCall("controller.RetentionTimeSource#getTimeMs -> getMonotonicMs", "getWallClockMs"),

@@ -46,8 +46,10 @@ class LateRequestTest {
 
     @Order(1)
     @RegisterExtension
-    final NamespaceNetwork network = new NamespaceNetwork(ClusterSpec.DEFAULTS.withControllerCount(1));
+    final NamespaceNetwork network = new NamespaceNetwork(
+            ClusterSpec.DEFAULTS.withControllerCount(1).withSettings(Map.of("client.transfer.timeout.ms", "600000")));
 
+    /** The paused consumer must outlast the connection expiry. The transfer timeout would limit the test's duration. */
     @Order(2)
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture(network.createSpec());

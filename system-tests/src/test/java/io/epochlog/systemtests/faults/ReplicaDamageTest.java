@@ -44,6 +44,8 @@ class ReplicaDamageTest {
 
         // On running brokers, where only the scrub finds them.
         control.waitForPreferredLeaders(topic);
+        // The read waits until the elected leader has started its epoch.
+        replicas.assertAllRecordsReadable(topic);
         List<Long> epochStarts = replicas.readMetrics("epoch_starts_total");
         List<Long> repairCounts = replicas.readMetrics("storage_repairs_total");
         replicas.flipBits(".segment", List.of(600, 700, 800));
