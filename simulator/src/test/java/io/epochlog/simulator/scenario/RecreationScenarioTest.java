@@ -86,7 +86,9 @@ final class RecreationScenarioTest {
         assertThat(coordinator.commitGroupOffset(150)).isEqualTo("committed");
         scenario.checker.getDeletionChecker().recordDeletionRequest(SUCCESSOR_ID, 150);
         assertThat(scenario.connectClient(A).deleteRecords(150)).isEqualTo("logStartOffset=150");
-        assertThat(coordinator.commitGroupOffset(40)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        assertThat(coordinator.commitGroupOffset(120)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        assertThat(coordinator.commitGroupOffset(40)).isEqualTo("committed");
+        assertThat(coordinator.fetchGroupOffset()).isEqualTo("offset=150");
     }
 
     @Test
