@@ -33,6 +33,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
 
     private final LeaderSet leaderSet;
     private final ReplicationContext context;
+    private final long electionTimeMs;
     private final PartitionLog log;
     private final int epoch;
     private final long epochStartOffset;
@@ -229,6 +230,10 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     @Override
     public OffsetGaps getGaps() {
         return gaps;
+    }
+
+    long getElectionTimeMs() {
+        return electionTimeMs;
     }
 
     /** Each replica applies a compaction of the offsets log at its own time. As in Kafka, none moves the earliest offset. */

@@ -45,10 +45,7 @@ final class RetentionTask {
     void setEnabled(Leader leader, boolean enabled) {
         if (enabled) {
             leaders.computeIfAbsent(
-                    leader,
-                    _ -> new LeaderState(
-                            new ObservedAges(),
-                            new ExpiryDelay(context.getLoop().getMonotonicMs())));
+                    leader, _ -> new LeaderState(new ObservedAges(), new ExpiryDelay(leader.getElectionTimeMs())));
         } else {
             leaders.remove(leader);
         }

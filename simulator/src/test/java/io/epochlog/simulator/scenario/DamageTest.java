@@ -93,6 +93,11 @@ final class DamageTest {
 
     @Test
     void leaderDiscardsDamagedBatchThatNoFollowerReceived() {
+        assertDamagedBatchIsDiscarded(2);
+    }
+
+    /** The unacknowledged batch before the damaged one remains only if the next leader has it. */
+    private void assertDamagedBatchIsDiscarded(int expectedBatchCount) {
         commitBatches(2);
         stopControllers();
         scenario.partitionNode(A, List.of(B, C));
@@ -107,7 +112,7 @@ final class DamageTest {
         List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 1_000));
         scenario.cluster.startAllNodes();
         // After its cut, A is not credible, and another proven member leads.
-        awaitIdenticalLogs(2, REPLICA_IDS);
+        awaitIdenticalLogs(expectedBatchCount, REPLICA_IDS);
         assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
     }
@@ -217,7 +222,7 @@ final class DamageTest {
             scenario.recoverBrokers(brokerId);
         }
 
-        leaderDiscardsDamagedBatchThatNoFollowerReceived();
+        assertDamagedBatchIsDiscarded(3);
     }
 
     /** Returns a backup of B that lacks offsets 2 to 5, and is not below the WAL position that the controllers recorded. */
