@@ -66,6 +66,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
         this.leaderSet = leaderSet;
         this.log = log;
         context = leaderSet.getContext();
+        electionTimeMs = context.getLoop().getMonotonicMs();
         epoch = state.epoch();
         epochStartOffset = log.getLogEndOffset();
         isr = new InSyncSet(context, log, state);
