@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""Explores every state of an ISR of two brokers, and checks that it counts as fenced only if it cannot acknowledge a write."""
+
+import sys
+from collections import deque
+from typing import NamedTuple
+
+MAX_INCARNATION = 3
+MEMBER_INCARNATION = 2
+WEAKENINGS = ["timeout", "closed-connection", "any-registration", "same-directory", "successor-report", "exit-without-token",
+              "declaration-covers-predecessors", "all-members-replaced"]
+
+
+class Broker(NamedTuple):
+    running: frozenset = frozenset([MEMBER_INCARNATION])  # the incarnations whose processes run
+    informed: frozenset = frozenset()  # those that have applied the deletion
+    exit_reports: frozenset = frozenset([1])  # sent; each can arrive late, repeatedly or never
+    latest: int = MEMBER_INCARNATION
+    ended_range: tuple = (0, 1)  # the controller's evidence, as in IncarnationRange
+    has_member_report: bool = False
+
+    def add_evidence(self, start, end):
+        own_start, own_end = self.ended_range
+        adjoins = start <= own_end and own_start <= end
+        return self._replace(ended_range=(min(start, own_start), max(end, own_end)) if adjoins else max(self.ended_range, (start, end)))
+
+
+def list_steps(broker, weakening):
+    latest = broker.latest
+    latest_ended = broker.add_evidence(latest, latest + 1)
+    for incarnation in broker.running:
+        stopped = broker._replace(running=broker.running - {incarnation})
+        yield f"{incarnation} dies with its watchdog", stopped
+        yield f"{incarnation} is killed", stopped._replace(exit_reports=broker.exit_reports | {incarnation})
+        is_member = incarnation == MEMBER_INCARNATION or weakening == "successor-report"
+        yield f"{incarnation} reports the deletion", broker._replace(
+            informed=broker.informed | {incarnation}, has_member_report=broker.has_member_report or is_member)
+    for incarnation in broker.exit_reports:
+        if incarnation == latest or weakening == "exit-without-token":
+            yield f"the exit report of {incarnation} arrives", latest_ended
+    if weakening in ("timeout", "closed-connection"):
+        yield weakening, latest_ended
+    if latest not in broker.running:
+        yield "declare-lost", broker.add_evidence(0, latest + 1) if weakening == "declaration-covers-predecessors" else latest_ended
+    if not broker.running - {latest}:
+        yield "declare-stopped", broker.add_evidence(0, latest)
+    if latest < MAX_INCARNATION:
+        successor = {"latest": latest + 1, "running": broker.running | {latest + 1}}
+        if latest not in broker.running:
+            yield "proven restart", latest_ended._replace(**successor)
+        yield "start on an empty disk", (latest_ended if weakening == "any-registration" else broker)._replace(**successor)
+        yield "start on a copy", (latest_ended if weakening == "same-directory" else broker)._replace(**successor)
+
+
+def is_fenced(brokers, weakening):
+    if weakening == "all-members-replaced" and all(broker.latest > MEMBER_INCARNATION for broker in brokers):
+        return True
+    return any(broker.has_member_report or MEMBER_INCARNATION in range(*broker.ended_range) for broker in brokers)
+
+
+def find_violation(weakening):
+    """Returns the number of explored states, and the shortest violating trace or None."""
+    traces = {(Broker(), Broker()): []}
+    queue = deque(traces)
+    while queue:
+        brokers = queue.popleft()
+        if is_fenced(brokers, weakening) and all(MEMBER_INCARNATION in broker.running - broker.informed for broker in brokers):
+            return len(traces), traces[brokers]
+        for index, broker in enumerate(brokers):
+            for step_name, next_broker in list_steps(broker, weakening):
+                next_brokers = brokers[:index] + (next_broker,) + brokers[index + 1:]
+                if next_brokers not in traces:
+                    traces[next_brokers] = [*traces[brokers], f"broker {index}: {step_name}"]
+                    queue.append(next_brokers)
+    return len(traces), None
+
+
+failure_count = 0
+for variant in [None, *WEAKENINGS]:
+    state_count, trace = find_violation(variant)
+    print(f"{variant or 'the rule'}: {state_count} states, {'; '.join(trace) if trace else 'no violation'}")
+    failure_count += (trace is None) != (variant is None)
+sys.exit(failure_count > 0)
