@@ -6,6 +6,7 @@ import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeOverrides;
 import io.epochlog.launcher.NodeSpec;
+import io.epochlog.launcher.Polling;
 import io.epochlog.launcher.PortRange;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.systemtests.fixture.ClusterFixture;
@@ -13,6 +14,7 @@ import io.epochlog.systemtests.fixture.StockClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -110,8 +112,18 @@ class DataCompatibilityTest {
             new SamplePolicies(FIXTURE).checkData("127.0.0.1:" + SASL_PORTS.getBasePort());
         }
 
-        FIXTURE.runCommandInJvm("cluster", "verify").assertSuccess();
+        verifyReplicasAfterCompaction();
         assertNoRepair(cluster);
+    }
+
+    /** Repeats the comparison only while it found no difference and a compaction pass made it incomplete. */
+    private static void verifyReplicasAfterCompaction() {
+        Polling.pollUntil(
+                        StockClients.TIMEOUT,
+                        Duration.ofSeconds(1),
+                        () -> FIXTURE.runCommandInJvm("cluster", "verify"),
+                        result -> result.exitCode() != 3 || !result.output().contains("compaction pass is in progress"))
+                .assertSuccess();
     }
 
     /** Clients of the default listener are super users. The archived user authenticates on a second listener. */
