@@ -35,13 +35,17 @@ The metadata has neither their names nor their offsets. It shows only that some 
 | Start every later topic at 10^12 | Collides with the records after one forced election |
 | Start it at 5 × 10^11 | Chosen: 14 KB per replica. A position after a forced election is above it and gets `OFFSET_OUT_OF_RANGE`, as before |
 
-Gaps exist from feature version 2, so this also holds before the finalization. After a rollback, 0.3.3 wrote, read and verified such a topic. Version 1
-refuses the creation. A topic that an earlier release already recreated does reuse offsets. For it, the refusal of old epochs and sarama's exception
+A topic that an earlier release already recreated does reuse offsets. For it, the refusal of old epochs and sarama's exception
 remain, and one rule replaces the others: a group with evidence of the deleted topic loses its members (`UnrecordedDeletions`). That misses a member
 which never committed in the deleted topic and uses KIP-848 or has rebalanced since.
 
-**Open:** a topic that starts at 5 × 10^11 and is deleted after a rollback leaves no trace but a higher first epoch, so its successor starts there again.
-An offset that grows with the first epoch would need gigabytes of gap batches after a recovery, which raises that epoch by 2^24.
+Such a cluster creates topics only after the finalization:
+
+| Before the finalization | Result |
+|---|---|
+| Start at 5 × 10^11, since gaps exist from feature version 2 | **Wrong**. A deletion after a rollback leaves no trace but a higher first epoch, so the successor started there again |
+| An offset that grows with the first epoch | Gigabytes of gap batches after a recovery, which raises that epoch by 2^24 |
+| Refuse the creation | Chosen. Deletions are refused then too |
 
 ## Markers
 

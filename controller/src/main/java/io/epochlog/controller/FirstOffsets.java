@@ -55,19 +55,19 @@ final class FirstOffsets {
         this.clockMs = clockMs;
     }
 
-    /** Returns the offset at which a new topic starts. The offsets topic cannot have been deleted. */
+    /**
+     * Returns the offset at which a new topic starts. The offsets topic cannot have been deleted. No topic starts above 0 below
+     * feature version 4, because an earlier release could delete it after a rollback without recording its offsets.
+     */
     static long selectFirstOffset(WriteBatch batch, String topicName) {
         MetadataImage image = batch.getImage();
         if (topicName.equals(Topic.OFFSETS_TOPIC_NAME)) {
             return 0;
         }
-        if (image.getFeatureVersion() >= FeatureVersion.V4 || !mayHaveDeletedTopics(batch)) {
-            return image.getDeletedNames().getFirstOffset(topicName);
+        if (image.getFeatureVersion() < FeatureVersion.V4 && mayHaveDeletedTopics(batch)) {
+            throw createRefusal(image, "creating a topic after any topic's deletion or a metadata recovery");
         }
-        if (image.getFeatureVersion() < FeatureVersion.V2) {
-            throw createRefusal(image, "creating a topic after any topic's deletion");
-        }
-        return DeletedNames.UNRECORDED_NAME_OFFSET;
+        return image.getDeletedNames().getFirstOffset(topicName);
     }
 
     /** Must follow the change from a feature version below 4. */

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R12: a topic name never reuses an offset. */
 class FirstOffsetsTest {
@@ -95,7 +94,6 @@ class FirstOffsetsTest {
     @CsvSource({"2, 0, 0", "2, 1, 500000000000", "3, 0, 0", "3, 7, 500000000000"})
     void startsAllNamesAboveTopicsThatEarlierReleasesDeleted(int featureVersion, int firstEpoch, long expectedOffset) {
         WriteBatch batch = createBatch(featureVersion, firstEpoch);
-        assertThat(FirstOffsets.selectFirstOffset(batch, "events")).isEqualTo(expectedOffset);
 
         FeatureUpgrade.raiseVersion(batch, FeatureVersion.V4);
         FirstOffsets.retireUnrecordedNames(batch);
@@ -104,19 +102,15 @@ class FirstOffsetsTest {
                 .isZero();
     }
 
-    /** The only trace that an earlier release leaves of the deletion is a higher first epoch. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void startsAboveTopicThatEarlierReleaseDeletedAfterRollback() {
-        long deletedFirstOffset = FirstOffsets.selectFirstOffset(createBatch(FeatureVersion.V3, 1), "events");
-
-        assertThat(FirstOffsets.selectFirstOffset(createBatch(FeatureVersion.V3, 2), "events"))
-                .isGreaterThan(deletedFirstOffset);
-    }
-
-    @Test
-    void refusesCreationAfterDeletionAtVersionWithoutOffsetGaps() {
-        assertThatThrownBy(() -> FirstOffsets.selectFirstOffset(createBatch(FeatureVersion.V1, 1), "events"))
+    /** After a rollback, an earlier release could delete that topic, and its successor would start at the same offset. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
+    void startsNoTopicAboveOffsetZeroWhileRollbackIsPossible(int featureVersion) {
+        assertThat(FirstOffsets.selectFirstOffset(createBatch(featureVersion, 0), "events"))
+                .isZero();
+        assertThat(FirstOffsets.selectFirstOffset(createBatch(featureVersion, 1), Topic.OFFSETS_TOPIC_NAME))
+                .isZero();
+        assertThatThrownBy(() -> FirstOffsets.selectFirstOffset(createBatch(featureVersion, 1), "events"))
                 .hasMessageContaining("finalize-upgrade");
     }
 

@@ -10,6 +10,7 @@ import io.epochlog.simulator.client.RetriedAppend;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.Simulation;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,7 +112,19 @@ final class PartialFailureCheck {
         checkClientProgress(0);
     }
 
+    /** A recovered cluster creates no topic until its upgrade is finalized. */
+    private void finalizeUpgradeAfterRecovery() {
+        if (cluster.getImage().getGeneration() > 0 && cluster.getImage().getFeatureVersion() < FeatureVersion.V4) {
+            cluster.sendRequest(0, new ControllerRequest.FinalizeUpgrade(), _ -> {});
+            requireWithin(
+                    SETUP_TIMEOUT_MS,
+                    "the upgrade is finalized",
+                    () -> cluster.getImage().getFeatureVersion() >= FeatureVersion.V4 && cluster.isHealthy());
+        }
+    }
+
     private void checkSlowLink() {
+        finalizeUpgradeAfterRecovery();
         PartitionId partitionId =
                 new PartitionId(cluster.createTopic("large", 1, Map.of()).id(), 0);
         network.setBytesPerSecond(SLOW_LINK_BYTES_PER_SECOND);
@@ -145,6 +158,7 @@ final class PartialFailureCheck {
     }
 
     private void checkSlowBroker(int brokerId) {
+        finalizeUpgradeAfterRecovery();
         List<Integer> brokerIds = cluster.getBrokerIds();
         int brokerCount = brokerIds.size();
         brokerIds.forEach(id -> cluster.sendRequest(id, new ControllerRequest.SetDraining(id, false), _ -> {}));
