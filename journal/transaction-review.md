@@ -20,6 +20,15 @@ address and `client.id` would make admin clients on its host wait for that broke
 It does not sort the list of aborts, and applies one entry per record. Sorting alone fails for a Fetch that starts inside two transactions, so each
 entry now begins at its first batch in the response. Cost: a second pass over the batch headers of a cached response that has aborts.
 
+It also takes any record with a key of four zero bytes, such as the integer 0, for the abort marker (`AbortedRecordKeyTest`).
+
+| Option | Result |
+|---|---|
+| Refuse such keys in transactions | They are valid, and the reader's client is unknown at that time |
+| Omit aborted batches, or send them empty | KafkaJS advances only by records, so it stalls at a response without any |
+| Replace only batches with such a key | Needs decompression on the state thread |
+| Replace each aborted batch by one record without a key, up to Fetch version 11 | Chosen. It costs two copies of a response that has aborts, and none for later versions |
+
 ## A forced election of the offsets partition
 
 By reading: the coordinator aborted transactions whose acknowledged decision it had lost, and accepted fenced instances again. It cannot ask the

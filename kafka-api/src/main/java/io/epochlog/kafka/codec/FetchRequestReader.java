@@ -27,6 +27,10 @@ public final class FetchRequestReader extends RequestReader {
     private int partitionMaxBytes;
     private boolean readingForgottenTopics;
 
+    public short getVersion() {
+        return version;
+    }
+
     public int getMaxWaitMs() {
         return maxWaitMs;
     }

@@ -38,6 +38,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     private int lastFetchedEpoch;
     private int maxBytes;
     private boolean readCommitted;
+    private boolean replacesAbortedBatches;
     private @Nullable PartitionLeader leader;
 
     /** The gaps against which the position was checked. */
@@ -126,6 +127,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     void updatePosition(FetchRequestReader request) {
         fetchOffset = request.getFetchOffset();
         readCommitted = request.isReadCommitted();
+        replacesAbortedBatches = request.getVersion() <= AbortedBatches.LAST_AFFECTED_VERSION;
         currentLeaderEpoch = request.getCurrentLeaderEpoch();
         lastFetchedEpoch = request.getLastFetchedEpoch();
         maxBytes = Math.max(1, request.getPartitionMaxBytes());
@@ -277,13 +279,13 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     /** Has the response copy {@code sizeBytes}, as just measured by {@link PartitionLog#measureCached}, from the cache. */
     void selectCachedRecords(PartitionLog log, int sizeBytes) {
-        if (getOffset() >= gaps.getMinRecordOffset()) {
+        if (readCommitted) {
+            abortedTransactions = log.getTransactions().listCachedAborts(getOffset(), sizeBytes);
+        }
+        if (getOffset() >= gaps.getMinRecordOffset() && !needsPlaceholders()) {
             recordBytes = sizeBytes;
         } else {
             holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));
-        }
-        if (readCommitted) {
-            abortedTransactions = log.getTransactions().listCachedAborts(getOffset(), sizeBytes);
         }
     }
 
@@ -303,7 +305,14 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     /** Omits gap batches, which would move a client's position into the gap. */
     private void holdRecords(ByteBuffer batches) {
         heldBatches = gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches);
+        if (needsPlaceholders()) {
+            heldBatches = AbortedBatches.replaceWithPlaceholders(heldBatches, abortedTransactions);
+        }
         recordBytes = heldBatches.remaining();
+    }
+
+    private boolean needsPlaceholders() {
+        return replacesAbortedBatches && !abortedTransactions.isEmpty();
     }
 
     void clearRecords() {
