@@ -3,7 +3,7 @@
 A model that wrote none of the changes read each hunk that removes a line from a test, checker, mutation or workload, from `152311e9` to `502b0e28`,
 and the adapted reproduction scripts. The question was whether each is as strict as at `60c2d18`, given the new designs. A verdict is a reading unless it says "run".
 [The merge's own changes](feature-merge.md#tests-that-the-merge-changed) had another reader. The changes to fencing and lineages were read before they reached main.
-The reader wrote `c05ca372` and `6a262340`, which had no second reader.
+The reader wrote `c05ca372` and `6a262340`; [another](#later-changes) read those.
 
 ## Weaker
 
@@ -38,3 +38,18 @@ The reader wrote `c05ca372` and `6a262340`, which had no second reader.
 | `MissedExpiryTest`, `EarliestOffsetTest`, `DamageTest` inject an uncommitted expiry | Only an old leader produces one now; the assertions are the same |
 | `RetentionHazardsTest` split; clock jumps on all nodes; forced elections beside running replicas | Every case remains, and the faults are stricter |
 | All others | New arguments, names and exact offsets |
+
+## Later changes
+
+Another model, which wrote none of these, read them up to `15996f72`.
+
+| Change | Verdict |
+|---|---|
+| `ProposalTest` expects 240,000,000 | As strict: still one exact block, 160,000,000 plus five blocks for each of four brokers |
+| `RecreationScenarioTest` stores a position in the deleted topic as the log start | As strict. It checks the stored offset, which releases no further record, and still requires the refusal in the successor |
+| `DamageTest` expects three batches with restored members | As strict as at `60c2d18`, and it also excludes a forced election |
+| `ReplicaDamageTest` reads before it samples the epoch starts | As strict. The read precedes the bit flips, so only the scrub can find them |
+| `LateRequestTest` raises `client.transfer.timeout.ms` | Stricter: only the connection expiry can now close the late connections. The paused consumer still outlasts the outage |
+| `c05ca372`, `ConsumerGroupTest` | As strict: the same condition, read from the coordinator's replica, and the committed epoch is still compared |
+| `6a262340` | Right. It stores only a log start that the controller has committed, so it skips no readable record. A position at exactly the first offset also counts as the deleted topic's, so such a consumer gets no `OFFSET_OUT_OF_RANGE` for deleted records |
+| `ExpiryDelay` | Safe, because it only delays. **One defect:** a repair deadline that had passed stayed in force until an expiry without damage was due, so the next damaged batch did not wait |

@@ -20,13 +20,3 @@ expiry 500 ms after an election, and then waits up to 1 s for a repair. The seed
 A later retry of such a batch still fails, which remains a known issue.
 
 The first version measured the delay from the moment at which retention was enabled, and so delayed a new `retention.bytes`; `ExpiryPacingTest` caught that.
-
-## Tests changed without a second reader
-
-| Test | Change |
-|---|---|
-| `ProposalTest` | Expects the producer IDs that a power loss of all controllers skips |
-| `RecreationScenarioTest` | A position in the deleted topic is stored as the log start. One in the successor, below the released offset, is still refused |
-| `DamageTest` | The case with restored members expects three batches again, as in 0.3.3 |
-| `ReplicaDamageTest` | Reads before it samples the epoch starts, so that it waits for the preferred leader's |
-| `LateRequestTest` | Raises `client.transfer.timeout.ms`, which closed its paused consumer when the test took over 30 s |
