@@ -52,4 +52,4 @@ Another model, which wrote none of these, read them up to `15996f72`.
 | `LateRequestTest` raises `client.transfer.timeout.ms` | Stricter: only the connection expiry can now close the late connections. The paused consumer still outlasts the outage |
 | `c05ca372`, `ConsumerGroupTest` | As strict: the same condition, read from the coordinator's replica, and the committed epoch is still compared |
 | `6a262340` | Right. It stores only a log start that the controller has committed, so it skips no readable record. A position at exactly the first offset also counts as the deleted topic's, so such a consumer gets no `OFFSET_OUT_OF_RANGE` for deleted records |
-| `ExpiryDelay` | Safe, because it only delays. **One defect:** a repair deadline that had passed stayed in force until an expiry without damage was due, so the next damaged batch did not wait |
+| `ExpiryDelay` | Safe, because it only delays. **One defect:** a repair deadline that had passed stayed in force until an expiry without damage was due, so the next damaged batch did not wait. [A repair](evidence-repair.md) has replaced the class |

@@ -33,7 +33,7 @@ final class RetentionTask {
 
     private final ReplicationContext context;
     private final MetadataRefresher refresher;
-    private final SequencedMap<Leader, LeaderState> leaders = new LinkedHashMap<>();
+    private final SequencedMap<Leader, ObservedAges> leaders = new LinkedHashMap<>();
     private long nextReleaseMs;
 
     RetentionTask(ReplicationContext context, MetadataRefresher refresher) {
@@ -44,8 +44,7 @@ final class RetentionTask {
     /** Sets whether the leader's topic has a retention limit. Other leaders cost nothing. */
     void setEnabled(Leader leader, boolean enabled) {
         if (enabled) {
-            leaders.computeIfAbsent(
-                    leader, _ -> new LeaderState(new ObservedAges(), new ExpiryDelay(leader.getElectionTimeMs())));
+            leaders.computeIfAbsent(leader, _ -> new ObservedAges());
         } else {
             leaders.remove(leader);
         }
@@ -126,19 +125,14 @@ final class RetentionTask {
         OptionalLong timeMs = context.retentionClock().findExpiryTimeMs();
         boolean releaseAllowed = context.getLoop().getMonotonicMs() >= nextReleaseMs;
         List<Expiry> expiries = new ArrayList<>();
-        leaders.forEach((leader, state) -> {
+        leaders.forEach((leader, observedAges) -> {
             TopicConfig config = leader.getConfig();
             if (leader.isEpochCommitted()
                     && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
                 long offset = Math.max(
                         findDueOffset(leader.getLog(), timeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
-                        findObservedOffset(leader, state.observedAges(), timeMs));
-                if (offset > leader.getLog().getLogStartOffset()
-                        && (context.store().isDiskFull()
-                                || !state.delay()
-                                        .updateDelayed(
-                                                leader.getLog().hasDamageBelow(offset),
-                                                context.getLoop().getMonotonicMs()))) {
+                        findObservedOffset(leader, observedAges, timeMs));
+                if (offset > leader.getLog().getLogStartOffset()) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
             }
@@ -207,8 +201,6 @@ final class RetentionTask {
                 .sum();
         return retentionBytes < 0 ? -1 : Math.min(retentionBytes, Long.MAX_VALUE - gapBytes) + gapBytes;
     }
-
-    private record LeaderState(ObservedAges observedAges, ExpiryDelay delay) {}
 
     /** The records below {@code offset} were due under {@code config} at {@code timeMs}. */
     private record Expiry(Leader leader, TopicConfig config, OptionalLong timeMs, long offset) {

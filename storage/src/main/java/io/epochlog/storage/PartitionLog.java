@@ -125,9 +125,6 @@ public interface PartitionLog {
      */
     long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes);
 
-    /** Returns whether a repair is running, or a batch from the log start to {@code endOffset} awaits one. */
-    boolean hasDamageBelow(long endOffset);
-
     /** Returns the last stamp up to {@code maxTimeMs} after which {@link #findRetentionOffset} can end, or else the earliest one. */
     long findLastAppendTimeMs(long maxTimeMs);
 

@@ -14,8 +14,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Dropping a segment must not fail a batch for which the log had the proof. */
 class SegmentDropMatchTest {
@@ -66,14 +64,14 @@ class SegmentDropMatchTest {
 
     @Test
     void retryOfBatchThatExpiredWhileDamagedGetsItsOffset() {
-        assertThat(matchBatch(expireDamagedBatch(1), createBatch(0, 0, 100, "a")))
+        assertThat(matchBatch(expireDamagedBatch(), createBatch(0, 0, 100, "a")))
                 .isEqualTo(new BatchMatch.Stored(0, 1));
     }
 
     /** The correction could be wrong, and the received batch the original. */
     @Test
     void correctedDigestProvesNoSequenceReuse() {
-        StoreFixture fixture = expireDamagedBatch(1);
+        StoreFixture fixture = expireDamagedBatch();
         appendBatch(fixture, createBatch(0, 1, 100, "b"));
         expireRecords(fixture);
         fixture.evictCache();
@@ -81,13 +79,6 @@ class SegmentDropMatchTest {
         assertThat(matchBatch(fixture, createBatch(0, 0, 100, "a"))).isEqualTo(new BatchMatch.Stored(0, 1));
         assertThat(matchBatch(fixture, createBatch(0, 0, 100, "c"))).isEqualTo(new BatchMatch.Conflict(false));
         assertThat(matchBatch(fixture, createBatch(0, 1, 100, "c"))).isEqualTo(new BatchMatch.Absent(true));
-    }
-
-    @Test
-    @ExpectedToFail(value = "a replica computes digests only from its own copy", withExceptions = AssertionError.class)
-    void retryOfBatchThatExpiredWithUncorrectableDamageGetsItsOffset() {
-        assertThat(matchBatch(expireDamagedBatch(2), createBatch(0, 0, 100, "a")))
-                .isEqualTo(new BatchMatch.Stored(0, 1));
     }
 
     /** The cache lists more dropped batches than the producer entry's five, so its oldest one has no listed predecessor. */
@@ -108,24 +99,6 @@ class SegmentDropMatchTest {
 
         assertThat(matchBatch(fixture, batch)).isEqualTo(skippedCount == 0 ? ABSENT : new BatchMatch.Conflict(false));
         assertThat(matchBatch(fixture, createBatch(1, 0, 100, "a1"))).isEqualTo(new BatchMatch.Conflict(false));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "only the truncated chunk has the timestamps of its remaining batches",
-            withExceptions = AssertionFailedError.class)
-    void timestampBoundOfDamagedSegmentExcludesTruncatedBatches() {
-        StoreFixture fixture = startStore(1);
-        appendBatch(fixture, createBatch(0, 0, 100, "a"));
-        appendBatch(fixture, createBatch(0, 1, 200, "b"));
-        fixture.forceCheckpoint();
-        fixture.awaitCompletion(done -> fixture.getLog().truncate(new LogPosition(0, 1), false, done));
-        fixture.awaitDurable();
-        fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8 * BatchHeader.SIZE_BYTES);
-        expireRecords(fixture);
-        fixture.evictCache();
-
-        assertThat(matchBatch(fixture, createBatch(1, 0, 200, "b"))).isEqualTo(ABSENT);
     }
 
     @Test
@@ -151,34 +124,32 @@ class SegmentDropMatchTest {
         return fixture;
     }
 
-    private static StoreFixture expireDamagedBatch(int flippedBitCount) {
+    private static StoreFixture expireDamagedBatch() {
         StoreFixture fixture = startStore(1);
         appendBatch(fixture, createBatch(0, 0, 100, "a"));
         fixture.evictCache();
-        for (int index = 0; index < flippedBitCount; index++) {
-            fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8L * BatchHeader.SIZE_BYTES + index);
-        }
+        fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 8L * BatchHeader.SIZE_BYTES);
         expireRecords(fixture);
         fixture.forceCheckpoint();
         return fixture;
     }
 
-    private static void expireRecords(StoreFixture fixture) {
+    static void expireRecords(StoreFixture fixture) {
         fixture.getLog().advanceHighWatermark(fixture.getLog().getLogEndOffset());
         fixture.getLog().advanceLogStart(fixture.getLog().getLogEndOffset());
     }
 
-    private static void appendBatch(StoreFixture fixture, ByteBuffer batch) {
+    static void appendBatch(StoreFixture fixture, ByteBuffer batch) {
         BatchHeader.assignPosition(batch, 0, fixture.getLog().getLogEndOffset(), 0);
         fixture.getLog().append(batch, TestBatches.APPEND_TIME_MS);
         fixture.awaitDurable();
     }
 
-    private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
+    static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
         return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
     }
 
-    private static ByteBuffer createBatch(int producerEpoch, int sequence, long timestampMs, String value) {
+    static ByteBuffer createBatch(int producerEpoch, int sequence, long timestampMs, String value) {
         return MemoryRecords.withIdempotentRecords(
                         Compression.NONE,
                         1,

@@ -130,6 +130,7 @@ final class BackgroundReads {
                             journal.getCache(),
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
+                            journal.getRepairs().canRepairEvidence(),
                             requestTimeoutMs,
                             timestampEvidence,
                             batch,

@@ -249,11 +249,6 @@ public final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public boolean hasDamageBelow(long endOffset) {
-        return journal.getRepairs().hasDamageBelow(log, endOffset);
-    }
-
-    @Override
     public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
         return journal.getExports().isLogStartInUse(log)
                 ? getLogStartOffset()
@@ -331,7 +326,7 @@ public final class WalPartitionLog implements PartitionLog {
             context.loop().execute(() -> callback.accept(null));
             return;
         }
-        journal.getExports().exportSnapshot(log, getLogStartOffset(), snapshot -> callback.accept(snapshot), damage -> {
+        journal.getExports().exportSnapshot(log, getLogStartOffset(), copy -> callback.accept(copy.snapshot()), damage -> {
             if (damage != null) {
                 journal.reportDamage(log, damage);
             }

@@ -39,6 +39,7 @@ public final class CheckpointJob {
     private final StoreContext context;
     private final Checkpoint previous;
     private final CacheView view;
+    private final boolean canRepairEvidence;
     private final int featureVersion;
     private final long metadataIndex;
     private final boolean allPartitionsDamaged;
@@ -92,7 +93,9 @@ public final class CheckpointJob {
         }
     }
 
-    public CheckpointJob(StoreContext context, Checkpoint previous, StoreState state, CacheView view) {
+    /** {@code canRepairEvidence} is {@link RepairScheduler#canRepairEvidence}. */
+    public CheckpointJob(StoreContext context, Checkpoint previous, StoreState state, CacheView view, boolean canRepairEvidence) {
+        this.canRepairEvidence = canRepairEvidence;
         this.context = context;
         this.previous = previous;
         this.view = view;
@@ -175,7 +178,8 @@ public final class CheckpointJob {
                     .writeFiles(
                             new SegmentAppender.Source(captured.batches, view, logPlan),
                             captured.replacement,
-                            captured.keepsExpiredSegments);
+                            captured.keepsExpiredSegments,
+ canRepairEvidence);
         }
         writeBatch.submitWrites();
     }

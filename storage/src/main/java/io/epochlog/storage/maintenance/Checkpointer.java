@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Checkpointer {
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
     private final List<Runnable> nextCallbacks = new ArrayList<>();
+    private BooleanSupplier evidenceRepairCondition = () -> false;
     private boolean running;
     private boolean cleanupDue;
     private @Nullable Timer cleanupTimer;
@@ -76,6 +78,11 @@ public final class Checkpointer {
     /** Call once the {@link ChangedExtentSearch} is complete, which would take freed blocks for a restore. */
     public void enableCleanup() {
         context.threads().getMaintenanceThread().execute(cleanup::enableSteps);
+    }
+
+    /** While {@code condition} holds, expired segments stay for a repair if damage would cost evidence of their batches. */
+    void setEvidenceRepairCondition(BooleanSupplier condition) {
+        evidenceRepairCondition = condition;
     }
 
     /** Returns the files of the last checkpoint, or none while the next is running, which can replace them. */
@@ -153,7 +160,7 @@ public final class Checkpointer {
             cleanupTimer = null;
         }
         long startNanos = context.loop().getMonotonicNanos();
-        CheckpointJob job = new CheckpointJob(context, checkpoint, state, cache.getView());
+        CheckpointJob job = new CheckpointJob(context, checkpoint, state, cache.getView(), evidenceRepairCondition.getAsBoolean());
         DoubleSupplier dueFraction =
                 schedule.beginCheckpoint(job.getCapturedLogs().size());
         EventLoop writerThread = context.threads().getWriters().getFirst().thread();

@@ -94,7 +94,7 @@ public record LocalRepairSource(StoreContext context, StoreJournal journal) impl
             return;
         }
         journal.getExports()
-                .exportSnapshot(log, offset, snapshot -> callback.accept(new SnapshotCopy(snapshot, false)), damage -> {
+                .exportSnapshot(log, offset, copy -> callback.accept(copy), damage -> {
                     if (damage == null) {
                         callback.accept(null);
                         return;

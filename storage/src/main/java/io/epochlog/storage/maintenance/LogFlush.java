@@ -97,7 +97,7 @@ final class LogFlush {
         runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(), () -> nextFileId++);
     }
 
-    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, boolean keepsExpiredSegments)
+    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, boolean keepsExpiredSegments, boolean canRepairEvidence)
             throws IOException {
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
@@ -118,7 +118,7 @@ final class LogFlush {
         }
         try {
             if (!keepsExpiredSegments) {
-                dropExpiredSegments(findDropLimit(source));
+                dropExpiredSegments(findDropLimit(source), canRepairEvidence);
             }
         } catch (DamagedDataException e) {
             damage = e;
@@ -166,11 +166,12 @@ final class LogFlush {
         LogSnapshot prefix = replacement.prefix();
         if (prefix != null && prefix.offset() >= log.start().offset()) {
             log = replacer.splitAt(log, prefix.offset());
-            dropSegments(
+            ProducerSnapshot producers =
                     prefix.producerFile() != null
                             ? prefix.toProducerSnapshot()
                             : writeSnapshot(prefix.offset(), prefix.producerState())
-                                    .withDroppedTimestamps(prefix.droppedTimestamps()));
+                                    .withDroppedTimestamps(prefix.droppedTimestamps());
+            dropSegments(addDroppedTimestamps(producers, openStoredProducers()));
             dropRecentSnapshotIfDamaged();
         }
     }
@@ -221,7 +222,7 @@ final class LogFlush {
         return image.logStartOffset();
     }
 
-    private void dropExpiredSegments(long limitOffset) throws IOException, DamagedDataException {
+    private void dropExpiredSegments(long limitOffset, boolean canRepairEvidence) throws IOException, DamagedDataException {
         int droppedCount =
                 log.segments().size() - log.listSegmentsFrom(limitOffset).size();
         if (droppedCount == 0) {
@@ -233,17 +234,28 @@ final class LogFlush {
             // Its runs become part of the start snapshot, which cannot be recomputed.
             dropRecentSnapshotIfDamaged();
         }
-        dropSegments(convertSnapshot(openStoredProducers().advanceStartSnapshot(offset, runWriter), IndexCursor.START));
+        List<DamagedDataException> findings = new ArrayList<>();
+        StoredProducers stored = openStoredProducers().withEvidenceDamageListener(findings::add);
+        ProducerSnapshot snapshot = addDroppedTimestamps(
+                convertSnapshot(stored.advanceStartSnapshot(offset, runWriter), IndexCursor.START), stored);
+        if (canRepairEvidence && !findings.isEmpty()) {
+            // P4: the repair replaces these segments with the best snapshot that any replica offers, this one included.
+            throw findings.getFirst();
+        }
+        dropSegments(snapshot);
     }
 
-    /** Drops the segments below the offset of {@code producers}, a segment boundary. */
-    private void dropSegments(ProducerSnapshot producers) {
-        ProducerSnapshot snapshot = producers.droppedTimestamps() != null
+    private ProducerSnapshot addDroppedTimestamps(ProducerSnapshot producers, StoredProducers stored) {
+        return producers.droppedTimestamps() != null
                 ? producers
                 : producers.withDroppedTimestamps(DroppedTimestamps.estimateIfUnknown(
-                        log.computeTimestampsBelow(producers.offset(), openStoredProducers()::findTimestampBound),
+                        log.computeTimestampsBelow(producers.offset(), stored::findTimestampBound),
                         policy.featureVersion(),
                         context.loop().getWallClockMs()));
+    }
+
+    /** Drops the segments below the offset of {@code snapshot}, a segment boundary. */
+    private void dropSegments(ProducerSnapshot snapshot) {
         int droppedCount =
                 log.segments().size() - log.listSegmentsFrom(snapshot.offset()).size();
         List<Segment> keptSegments = log.getSegmentList().dropFirstSegments(droppedCount);

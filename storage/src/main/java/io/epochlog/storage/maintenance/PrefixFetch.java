@@ -6,6 +6,7 @@ import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.RepairSource;
 import io.epochlog.storage.SnapshotCopy;
 import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.ProducerFiles;
 import io.epochlog.storage.producer.ProducerStateSalvage;
 import io.epochlog.storage.producer.SnapshotCapture;
@@ -13,6 +14,7 @@ import io.epochlog.storage.producer.SnapshotDownload;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Obtains a log's producer state as of its log start, which no retained batch can restore: from the local files, else from
- * another replica, and if every replica has lost it, from what is left of the local files. Confined to the state thread.
+ * another replica, and if every replica has lost it, from what is left of the local files. A snapshot that lacks the evidence
+ * of damaged batches is taken only if no replica offers a better one. Confined to the state thread.
  */
 final class PrefixFetch {
     private static final Logger LOG = LoggerFactory.getLogger(PrefixFetch.class);
@@ -44,6 +47,9 @@ final class PrefixFetch {
 
     /** From a replica that has deleted more, as a former leader can have. */
     private @Nullable Offer laterOffer;
+
+    /** The first that can lack evidence because of damaged batches. */
+    private @Nullable Offer fallbackOffer;
 
     private record Offer(LogSnapshot snapshot, RepairSource source) {}
 
@@ -73,13 +79,28 @@ final class PrefixFetch {
         uncorrectableEverywhere &= copy != null && copy.uncorrectable();
         LogSnapshot snapshot = copy == null ? null : copy.snapshot();
         if (snapshot != null && matchesLog(snapshot)) {
-            if (snapshot.offset() <= logStartOffset) {
-                downloadSnapshot(new Offer(snapshot, source), copied -> callback.accept(copied), this::tryNextSource);
+            Offer offer = new Offer(snapshot, source);
+            if (snapshot.offset() > logStartOffset) {
+                laterOffer = offer;
+            } else if (!Objects.requireNonNull(copy).evidenceDamaged() && !hasLessEvidenceThanFallback(snapshot)) {
+                acceptOffer(offer);
                 return;
+            } else if (fallbackOffer == null) {
+                fallbackOffer = offer;
             }
-            laterOffer = new Offer(snapshot, source);
         }
         tryNextSource();
+    }
+
+    private boolean hasLessEvidenceThanFallback(LogSnapshot snapshot) {
+        DroppedTimestamps offered = snapshot.droppedTimestamps();
+        DroppedTimestamps fallback =
+                fallbackOffer == null ? null : fallbackOffer.snapshot().droppedTimestamps();
+        return fallback != null && (offered == null || offered.hasLessEvidenceThan(fallback));
+    }
+
+    private void acceptOffer(Offer offer) {
+        downloadSnapshot(offer, copied -> callback.accept(copied), this::tryNextSource);
     }
 
     private void downloadSnapshot(Offer offer, Consumer<LogSnapshot> onSuccess, Runnable onFailure) {
@@ -106,6 +127,10 @@ final class PrefixFetch {
             callback.accept(null);
         } else if (remainingBrokerIds.hasNext()) {
             requestCopy(remainingBrokerIds.next());
+        } else if (fallbackOffer != null) {
+            Offer offer = fallbackOffer;
+            fallbackOffer = null;
+            acceptOffer(offer);
         } else if (laterOffer != null) {
             downloadSnapshot(laterOffer, this::rewindSnapshot, () -> callback.accept(null));
         } else if (lostLocally && context.peers().includesAllPeers(log.getPartitionId(), lostBrokerIds)) {

@@ -1,6 +1,7 @@
 package io.epochlog.storage.maintenance;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
 import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.OffsetRange;
@@ -52,7 +53,15 @@ public final class RepairScheduler {
     public void startRepairs(RepairPeers peers, Runnable listener) {
         context = new RepairContext(store, journal, new LocalRepairSource(store, journal), peers);
         changeListener = listener;
+        journal.getCheckpointer().setEvidenceRepairCondition(this::canRepairEvidence);
         scheduleReview(0);
+    }
+
+    /** P4: returns whether a repair can fetch the digests and the timestamp bound of damaged batches below a log start. */
+    public boolean canRepairEvidence() {
+        return context != null
+                && journal.getState().getFeatureVersion() >= FeatureVersion.V3
+                && !journal.getDiskSpace().isDiskFull();
     }
 
     /** Marks the range that {@code finding} names. A finding without a range concerns a producer snapshot. */
@@ -230,6 +239,11 @@ public final class RepairScheduler {
         if (brokerIds == null
                 || !journal.isRangeRepairEnabled()
                 || journal.getDiskSpace().isDiskFull()) {
+            if (!canRepairEvidence() && log.hasExpiredSegment()) {
+                // Their drop may have waited for this repair.
+                journal.getState().markDirty(log);
+                journal.getCheckpointer().requestCleanup();
+            }
             damage.scheduleRepair(store.loop().getMonotonicMs(), false);
             return;
         }

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,11 +37,13 @@ final class BatchDigestReader {
     private final SegmentReader reader;
     private final PartitionId partitionId;
     private final StoredLog log;
+    private final Consumer<DamagedDataException> damageListener;
     private ByteBuffer readBatches = ByteBuffer.allocate(0);
     private int readCount;
     private long decodedBytes;
 
-    BatchDigestReader(SegmentReader reader, PartitionId partitionId, StoredLog log) {
+    BatchDigestReader(SegmentReader reader, PartitionId partitionId, StoredLog log, Consumer<DamagedDataException> damageListener) {
+        this.damageListener = damageListener;
         this.reader = reader;
         this.partitionId = partitionId;
         this.log = log;
@@ -95,7 +98,7 @@ final class BatchDigestReader {
         try {
             setDigest(entry, readBatch(offset), false);
         } catch (DamagedDataException e) {
-            // Damage to an expired batch must not stop retention.
+            damageListener.accept(e);
             LOG.debug("Salvaging offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
             readCount += READS_PER_SALVAGE;
             addSalvagedDigest(entry, offset);

@@ -42,6 +42,13 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
         return estimated && excessMs > 0 ? Math.min(maxMs, Long.MAX_VALUE - excessMs) + excessMs : maxMs;
     }
 
+    /** Returns whether these bounds reflect an estimate or a loss of producer entries that {@code other} does not. */
+    public boolean hasLessEvidenceThan(DroppedTimestamps other) {
+        return (estimated && !other.estimated)
+                || lostProducersMaxMs > other.lostProducersMaxMs
+                || lostProducersExpiryMs > other.lostProducersExpiryMs;
+    }
+
     public DroppedTimestamps addTimestamp(long timestampMs) {
         return new DroppedTimestamps(
                 Math.max(maxMs, timestampMs),

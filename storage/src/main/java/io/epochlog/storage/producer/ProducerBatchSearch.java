@@ -53,6 +53,7 @@ public final class ProducerBatchSearch {
     private final TailCache cache;
     private final ReadExecutor reads;
     private final @Nullable DroppedTimestamps producerLoss;
+    private final boolean canRepairEvidence;
     private final AnswerEvidence answerEvidence;
     private final TimestampEvidence timestampEvidence;
     private final ByteBuffer batch;
@@ -86,11 +87,13 @@ public final class ProducerBatchSearch {
             TailCache cache,
             ReadExecutor reads,
             @Nullable DroppedTimestamps producerLoss,
+            boolean canRepairEvidence,
             int requestTimeoutMs,
             TimestampEvidence timestampEvidence,
             ByteBuffer batch,
             Consumer<BatchMatch> callback) {
         this.producerLoss = producerLoss;
+        this.canRepairEvidence = canRepairEvidence;
         answerEvidence = new AnswerEvidence(log, requestTimeoutMs);
         this.log = log;
         this.cache = cache;
@@ -288,13 +291,15 @@ public final class ProducerBatchSearch {
                         if (!expired) {
                             throw e;
                         }
-                        // No repair restores an expired batch.
+                        // No repair restores an expired batch, but one can fetch its digest.
                         BatchCopy salvaged =
                                 SegmentSalvage.findProducerBatch(reader, partitionId, storedLog, producerId, stored);
                         if (salvaged != null
                                 && (salvaged.evidence() != BatchCopy.Evidence.CORRECTED
                                         || BatchHeader.hasSameContent(salvaged.bytes(), batch))) {
                             target.addRecords(stored, salvaged.bytes());
+                        } else if (canRepairEvidence) {
+                            throw e;
                         } else {
                             target.addDeletedRecords(stored, null, maxTimestampMs);
                         }

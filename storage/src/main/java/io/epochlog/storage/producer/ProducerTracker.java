@@ -222,7 +222,8 @@ public final class ProducerTracker {
                 reader,
                 log.getPartitionId(),
                 storedLog,
-                damage -> context.loop().execute(() -> reportDamage(generation, damage)));
+                damage -> context.loop().execute(() -> reportDamage(generation, damage)),
+                _ -> {});
     }
 
     /** Returns whether state that was read as of {@code offset} is still valid and all later batches are cached. */

@@ -34,6 +34,7 @@ public final class SnapshotCapture {
     private final StoredLog storedLog;
     private final CachedBatches cachedBatches;
     private @Nullable ByteBuffer unflushedBatches;
+    private boolean evidenceDamaged;
 
     public SnapshotCapture(LogState log) {
         this(log, log.getLogStartOffset());
@@ -81,12 +82,12 @@ public final class SnapshotCapture {
             }
         }
         if (unflushedBatches != null) {
-            new BatchDigestReader(reader, partitionId, producerSource).addCachedDigests(overlay, unflushedBatches);
+            new BatchDigestReader(reader, partitionId, producerSource, _ -> {}).addCachedDigests(overlay, unflushedBatches);
         }
         return buildSnapshot(
                 reader,
                 offset,
-                new StoredProducers(reader, partitionId, producerSource).exportState(offset, overlay.values(), writer));
+                openStoredProducers(reader, producerSource).exportState(offset, overlay.values(), writer));
     }
 
     /**
@@ -121,6 +122,15 @@ public final class SnapshotCapture {
                 .markEntriesOmitted();
     }
 
+    /** See {@link io.epochlog.storage.SnapshotCopy#evidenceDamaged}. Call after the task has ended. */
+    boolean isEvidenceDamaged() {
+        return evidenceDamaged;
+    }
+
+    private StoredProducers openStoredProducers(SegmentReader reader, StoredLog source) {
+        return new StoredProducers(reader, partitionId, source).withEvidenceDamageListener(_ -> evidenceDamaged = true);
+    }
+
     private long findBaseOffset(SegmentReader reader) throws DamagedDataException {
         return logStartOffset < storedLog.getEndOffset()
                 ? BatchHeader.getBaseOffset(
@@ -129,7 +139,7 @@ public final class SnapshotCapture {
     }
 
     private LogSnapshot buildSnapshot(SegmentReader reader, long offset, ProducerRun producers) {
-        StoredProducers stored = new StoredProducers(reader, partitionId, storedLog);
+        StoredProducers stored = openStoredProducers(reader, storedLog);
         // The batches from offset on can be uncommitted, and their retries must stay above the bound.
         ToLongFunction<Segment> timestampBound = segment -> stored.findTimestampBound(
                 segment.endOffset() > offset ? segment.truncateTo(new RetentionMark(offset, 0, 0)) : segment);

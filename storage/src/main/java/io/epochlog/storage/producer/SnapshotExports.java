@@ -4,6 +4,7 @@ import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.ProducerBlocksRequest;
 import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.SnapshotCopy;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.log.StoreJournal;
@@ -35,7 +36,7 @@ public final class SnapshotExports {
 
     private record Key(LogState log, long generation, long offset) {}
 
-    private record Requester(Consumer<LogSnapshot> onSuccess, Consumer<@Nullable DamagedDataException> onFailure) {}
+    private record Requester(Consumer<SnapshotCopy> onSuccess, Consumer<@Nullable DamagedDataException> onFailure) {}
 
     private static final class Export {
         final List<Requester> requesters = new ArrayList<>();
@@ -44,6 +45,7 @@ public final class SnapshotExports {
         @Nullable
         LogSnapshot snapshot;
 
+        boolean evidenceDamaged;
         long estimatedBytes;
         long startMs;
         long lastUseMs;
@@ -62,7 +64,7 @@ public final class SnapshotExports {
     public void exportSnapshot(
             LogState log,
             long offset,
-            Consumer<LogSnapshot> onSuccess,
+            Consumer<SnapshotCopy> onSuccess,
             Consumer<@Nullable DamagedDataException> onFailure) {
         Key key = new Key(log, log.getGeneration(), offset);
         Export export = exports.computeIfAbsent(key, this::startExport);
@@ -71,7 +73,7 @@ public final class SnapshotExports {
         if (export.snapshot == null) {
             export.requesters.add(requester);
         } else {
-            context.loop().execute(() -> answerRequester(key, requester, export.snapshot, null));
+            context.loop().execute(() -> answerRequester(key, requester, export, null));
         }
     }
 
@@ -141,7 +143,10 @@ public final class SnapshotExports {
                         key.log().getPartitionId(),
                         capture::createSnapshot,
                         LogSnapshot::producerFile,
-                        snapshot -> completeExport(key, export, snapshot, null),
+                        snapshot -> {
+                            export.evidenceDamaged = capture.isEvidenceDamaged();
+                            completeExport(key, export, snapshot, null);
+                        },
                         damage -> completeExport(key, export, null, damage));
         return export;
     }
@@ -164,15 +169,15 @@ public final class SnapshotExports {
         } else {
             removeExportIfIdle(key, export);
         }
-        export.requesters.forEach(requester -> answerRequester(key, requester, snapshot, damage));
+        export.requesters.forEach(requester -> answerRequester(key, requester, export, damage));
         export.requesters.clear();
     }
 
     private static void answerRequester(
-            Key key, Requester requester, @Nullable LogSnapshot snapshot, @Nullable DamagedDataException damage) {
+            Key key, Requester requester, Export export, @Nullable DamagedDataException damage) {
         boolean current = key.generation() == key.log().getGeneration();
-        if (current && snapshot != null) {
-            requester.onSuccess().accept(snapshot);
+        if (current && export.snapshot != null) {
+            requester.onSuccess().accept(new SnapshotCopy(export.snapshot, false, false, export.evidenceDamaged));
         } else {
             requester.onFailure().accept(current ? damage : null);
         }

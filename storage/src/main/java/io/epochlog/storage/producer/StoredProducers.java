@@ -26,12 +26,14 @@ import org.slf4j.LoggerFactory;
  * Confined to the thread of {@code reader}; every method blocks.
  *
  * @param recentDamageListener gets damage of the recent snapshot that its next renewal may not remove
+ * @param evidenceDamageListener gets damage because of which a result can lack digests, or have a higher timestamp bound
  */
 public record StoredProducers(
         SegmentReader reader,
         PartitionId partitionId,
         StoredLog log,
-        Consumer<DamagedDataException> recentDamageListener) {
+        Consumer<DamagedDataException> recentDamageListener,
+        Consumer<DamagedDataException> evidenceDamageListener) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredProducers.class);
     private static final int BLOCKS_PER_READ = 256;
     private static final int INDEX_PAGES_PER_RANGE = 16;
@@ -48,7 +50,11 @@ public record StoredProducers(
     private record PendingState(long offset, List<ProducerRun> runs, Map<Long, ProducerEntry> changes) {}
 
     public StoredProducers(SegmentReader reader, PartitionId partitionId, StoredLog log) {
-        this(reader, partitionId, log, _ -> {});
+        this(reader, partitionId, log, _ -> {}, _ -> {});
+    }
+
+    public StoredProducers withEvidenceDamageListener(Consumer<DamagedDataException> listener) {
+        return new StoredProducers(reader, partitionId, log, recentDamageListener, listener);
     }
 
     /** Returns the producer's entry as of the stored end; it is empty for an unknown producer. */
@@ -122,6 +128,7 @@ public record StoredProducers(
             }
         } catch (DamagedDataException e) {
             LOG.debug("Using the timestamp bound of a whole file of partition={}: {}", partitionId, e.getMessage());
+            evidenceDamageListener.accept(e);
             return segment.maxTimestampMs();
         }
         // A rebuilt index has no bound for a damaged chunk.
@@ -278,7 +285,7 @@ public record StoredProducers(
                 changes.computeIfAbsent(producerId, ProducerEntry::new)
                         .addBatch(epoch, firstSequence, recordCount, baseOffset);
         Consumer<Collection<ProducerEntry>> digests =
-                addsDigests ? new BatchDigestReader(reader, partitionId, log)::addDigests : _ -> {};
+                addsDigests ? new BatchDigestReader(reader, partitionId, log, evidenceDamageListener)::addDigests : _ -> {};
         List<ProducerRun> runs = addsDigests ? addDigestsToRecentRuns(snapshot, writer, digests) : snapshot.listRuns();
         long offset = snapshot.offset();
         int runCount = 0;

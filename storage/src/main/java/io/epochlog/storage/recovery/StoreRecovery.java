@@ -161,7 +161,8 @@ public final class StoreRecovery {
                 context,
                 loader.getCheckpoint(),
                 loader.getState(),
-                loader.getCache().getView());
+                loader.getCache().getView(),
+                false);
         job.writeLogs(
                 context.threads().getMaintenanceWorker(),
                 0,
