@@ -13,9 +13,11 @@ import io.epochlog.runtime.network.PeerListener;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -28,12 +30,19 @@ public final class CallChannel<Q, R> {
     private static final long RELAY_DELAY_MS = 500;
     private static final int MAX_RELAY_COUNT = 3;
 
+    /** How long a call waits for relays after its own link has failed. A relay can be frozen. */
+    private static final long RELAY_TIMEOUT_MS = 1_000;
+
     private final NodeRuntime runtime;
     private final ControllerChannel controller;
     private final CallProtocol<Q, R> protocol;
     private final ToIntFunction<Q> router;
     private final CallProtocol.Handler<Q, R> handler;
     private final Map<Integer, CallLink<Q, R>> linksByBrokerId = new TreeMap<>();
+
+    /** The brokers whose last direct call got no reply. */
+    private final Set<Integer> unresponsiveBrokerIds = new HashSet<>();
+
     private boolean reviewScheduled;
 
     /** {@code router} returns the broker that a request is for according to the current metadata, or -1. */
@@ -60,13 +69,14 @@ public final class CallChannel<Q, R> {
 
     /** The callback runs exactly once, never inside the call. */
     public void sendRequest(Q request, Consumer<R> callback) {
-        routeRequest(request, true, callback);
+        routeRequest(request, true, reply -> callback.accept(Objects.requireNonNullElse(reply, protocol.failureReply())));
     }
 
-    private void routeRequest(Q request, boolean mayUseRelays, Consumer<R> callback) {
+    /** {@code callback} gets null if no reply of the destination arrives. */
+    private void routeRequest(Q request, boolean mayUseRelays, Consumer<@Nullable R> callback) {
         int brokerId = router.applyAsInt(request);
         if (brokerId < 0) {
-            runtime.loop().execute(() -> callback.accept(protocol.failureReply()));
+            runtime.loop().execute(() -> callback.accept(null));
         } else if (brokerId == runtime.nodeId()) {
             runtime.loop()
                     .execute(() -> handler.handleRequest(
@@ -110,14 +120,18 @@ public final class CallChannel<Q, R> {
         });
     }
 
-    /** Two live brokers can be cut off from each other, so a call on a silent link is repeated through other brokers. */
+    /**
+     * Two live brokers can be cut off from each other, so a call is repeated through other brokers if its link is silent, or has
+     * failed before. The first reply of the destination completes it.
+     */
     private final class RemoteCall {
         private final Q request;
         private final int brokerId;
-        private final Consumer<R> callback;
+        private final Consumer<@Nullable R> callback;
+        private int openAttemptCount = 1;
         private boolean completed;
 
-        RemoteCall(Q request, int brokerId, Consumer<R> callback) {
+        RemoteCall(Q request, int brokerId, Consumer<@Nullable R> callback) {
             this.request = request;
             this.brokerId = brokerId;
             this.callback = callback;
@@ -125,20 +139,34 @@ public final class CallChannel<Q, R> {
 
         void sendDirectly(boolean mayUseRelays) {
             CallLink<Q, R> link = getOrOpenLink(brokerId);
-            link.sendRequest(request, false, this::completeCall);
+            link.sendRequest(request, false, this::handleDirectResult);
             scheduleReview();
             if (mayUseRelays) {
-                relayWhenSilent(link);
+                relayIfUnresponsive(link);
             }
         }
 
-        private void relayWhenSilent(CallLink<Q, R> link) {
+        private void handleDirectResult(@Nullable R reply) {
+            if (reply != null) {
+                unresponsiveBrokerIds.remove(brokerId);
+            } else if (router.applyAsInt(request) != brokerId) {
+                completeCall(null);
+            } else {
+                unresponsiveBrokerIds.add(brokerId);
+            }
+            handleResult(reply);
+            if (!completed) {
+                runtime.loop().scheduleMs(RELAY_TIMEOUT_MS, () -> completeCall(null));
+            }
+        }
+
+        private void relayIfUnresponsive(CallLink<Q, R> link) {
             if (completed) {
                 return;
             }
             long remainingMs = RELAY_DELAY_MS - link.getSilenceMs();
-            if (remainingMs > 0) {
-                runtime.loop().scheduleMs(remainingMs, () -> relayWhenSilent(link));
+            if (remainingMs > 0 && !unresponsiveBrokerIds.contains(brokerId)) {
+                runtime.loop().scheduleMs(remainingMs, () -> relayIfUnresponsive(link));
                 return;
             }
             List<Integer> relayIds = controller.getImage().getBrokers().stream()
@@ -147,17 +175,21 @@ public final class CallChannel<Q, R> {
                     .filter(id -> id != brokerId && id != runtime.nodeId())
                     .collect(Collectors.toCollection(ArrayList::new));
             Collections.shuffle(relayIds, runtime.random());
-            relayIds.stream()
-                    .limit(MAX_RELAY_COUNT)
-                    .forEach(id -> getOrOpenLink(id).sendRequest(request, true, reply -> {
-                        if (!reply.equals(protocol.failureReply())) {
-                            completeCall(reply);
-                        }
-                    }));
+            for (int relayId : relayIds.subList(0, Math.min(MAX_RELAY_COUNT, relayIds.size()))) {
+                openAttemptCount++;
+                getOrOpenLink(relayId).sendRequest(request, true, this::handleResult);
+            }
             scheduleReview();
         }
 
-        private void completeCall(R reply) {
+        private void handleResult(@Nullable R reply) {
+            openAttemptCount--;
+            if (reply != null || openAttemptCount == 0) {
+                completeCall(reply);
+            }
+        }
+
+        private void completeCall(@Nullable R reply) {
             if (!completed) {
                 completed = true;
                 callback.accept(reply);
@@ -176,14 +208,17 @@ public final class CallChannel<Q, R> {
         public void handleMessage(ByteBuffer bytes) {
             CallProtocol.Frame frame = connection.decodeMessage(CallProtocol.Frame.CODEC, bytes);
             long callId = frame.callId();
-            CallProtocol.Handler<Q, R> target =
-                    frame.relayed() ? (request, callback) -> routeRequest(request, false, callback) : handler;
-            target.handleRequest(
-                    protocol.requestCodec().decode(frame.body()),
-                    reply -> connection.sendMessage(
-                            CallProtocol.Frame.CODEC,
-                            new CallProtocol.Frame(
-                                    callId, false, protocol.replyCodec().encode(reply))));
+            Q request = protocol.requestCodec().decode(frame.body());
+            if (frame.relayed()) {
+                routeRequest(request, false, reply -> sendReply(callId, reply));
+            } else {
+                handler.handleRequest(request, reply -> sendReply(callId, reply));
+            }
+        }
+
+        private void sendReply(long callId, @Nullable R reply) {
+            ByteBuffer body = reply == null ? ByteBuffer.allocate(0) : protocol.replyCodec().encode(reply);
+            connection.sendMessage(CallProtocol.Frame.CODEC, new CallProtocol.Frame(callId, false, body));
         }
 
         @Override

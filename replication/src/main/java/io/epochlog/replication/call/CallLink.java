@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One broker's connection to another for a {@link CallProtocol}. Confined to the state thread. */
 final class CallLink<Q, R> implements PeerListener {
@@ -25,7 +26,7 @@ final class CallLink<Q, R> implements PeerListener {
     private long lastReplyMs = Long.MIN_VALUE;
     private boolean closed;
 
-    private record Call<Q, R>(Q request, boolean relayed, long sendMs, Consumer<R> callback) {}
+    private record Call<Q, R>(Q request, boolean relayed, long sendMs, Consumer<@Nullable R> callback) {}
 
     CallLink(NodeRuntime runtime, CallProtocol<Q, R> protocol, int brokerId, Endpoint endpoint) {
         this.protocol = protocol;
@@ -37,7 +38,7 @@ final class CallLink<Q, R> implements PeerListener {
     public void handleMessage(ByteBuffer bytes) {
         CallProtocol.Frame frame = connection.decodeMessage(CallProtocol.Frame.CODEC, bytes);
         lastReplyMs = loop.getMonotonicMs();
-        R reply = protocol.replyCodec().decode(frame.body());
+        R reply = frame.body().hasRemaining() ? protocol.replyCodec().decode(frame.body()) : null;
         Call<Q, R> call = callsById.remove(frame.callId());
         if (call != null) {
             call.callback().accept(reply);
@@ -67,7 +68,8 @@ final class CallLink<Q, R> implements PeerListener {
                 : 0;
     }
 
-    void sendRequest(Q request, boolean relayed, Consumer<R> callback) {
+    /** {@code callback} gets null if no reply of the destination arrives. */
+    void sendRequest(Q request, boolean relayed, Consumer<@Nullable R> callback) {
         callsById.put(nextCallId, new Call<>(request, relayed, loop.getMonotonicMs(), callback));
         connection.sendMessage(
                 CallProtocol.Frame.CODEC,
@@ -91,7 +93,7 @@ final class CallLink<Q, R> implements PeerListener {
         callsById.values().removeIf(call -> {
             boolean failed = condition.test(call);
             if (failed) {
-                loop.execute(() -> call.callback().accept(protocol.failureReply()));
+                loop.execute(() -> call.callback().accept(null));
             }
             return failed;
         });

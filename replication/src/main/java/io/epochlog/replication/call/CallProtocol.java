@@ -12,7 +12,10 @@ public record CallProtocol<Q, R>(PeerService service, Codec<Q> requestCodec, Cod
         void handleRequest(Q request, Consumer<R> callback);
     }
 
-    /** A request or a reply on the wire. The receiver passes a request with {@code relayed} on to its destination. */
+    /**
+     * A request or a reply on the wire. The receiver passes a request with {@code relayed} on to its destination, and replies with
+     * an empty {@code body} if that does not answer.
+     */
     public record Frame(long callId, boolean relayed, ByteBuffer body) {
         static final Codec<Frame> CODEC = Codec.deriveFrom(Frame.class);
     }
