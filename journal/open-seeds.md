@@ -151,3 +151,13 @@ With both fixes, 203,015 seeds of the same range had no new failure. The fixes h
 | 120043139, 120058871, 120126760 | P5: a producer stalled for more than 5 s. Not analyzed |
 | 120005084, 120176924, 120188212 | A `read_committed` consumer did not reach the end. Not analyzed |
 | 120003647, 120014274, 120016430, 120041805, 120057160, 120061282, 120073460, 120087545, 120089584, 120106109, 120150628, 120163715, 120170984, 120208813 | Other failures of progress. Not analyzed. The second run did not report 120087545 and 120163715, and may not have reached them |
+
+## Refusals and stalls of 0.4.0
+
+| Seeds (build) | Symptom | Diagnosis |
+|---|---|---|
+| 400002010 (1c94c8bd), 400015785 (2202f89e) | A needless `INVALID_RECORD` in a new producer epoch | Below the compaction point, the cache's index gave no timestamp bound, so a deleted batch counted as a possible original. `c03d008e` had fixed that; both seeds pass on their builds without that branch |
+| 410000864 (9a571778), 82500067 (15996f72) | A transactional producer stalls for 5 s | [A relayed refusal was ignored](bug-relayed-refusal-ignored.md). Traced in the second seed; both pass with the fix |
+| 410002896 (9a571778) | A `read_committed` consumer stays in an offset gap | The partition had no leader after a forced election and a recovery. That consumer was only one of six stalled clients |
+| 400001544, 400001868, 400005592 (1c94c8bd) | Every batch of a producer fails | `MarkerTimestampTest` now covers the suspected cause, and fails if a marker takes the wall clock |
+| 520001714 (15996f72) | Every batch of a KafkaJS producer fails | **Open.** A forced leader's snapshot file was missing after a restore of its disk, and the followers' log starts were above its log end. So no replica had the producer state, which is a documented limit that `ConflictCheck` does not accept |

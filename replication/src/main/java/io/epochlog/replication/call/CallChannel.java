@@ -69,7 +69,8 @@ public final class CallChannel<Q, R> {
 
     /** The callback runs exactly once, never inside the call. */
     public void sendRequest(Q request, Consumer<R> callback) {
-        routeRequest(request, true, reply -> callback.accept(Objects.requireNonNullElse(reply, protocol.failureReply())));
+        routeRequest(
+                request, true, reply -> callback.accept(Objects.requireNonNullElse(reply, protocol.failureReply())));
     }
 
     /** {@code callback} gets null if no reply of the destination arrives. */
@@ -217,7 +218,9 @@ public final class CallChannel<Q, R> {
         }
 
         private void sendReply(long callId, @Nullable R reply) {
-            ByteBuffer body = reply == null ? ByteBuffer.allocate(0) : protocol.replyCodec().encode(reply);
+            ByteBuffer body = reply == null
+                    ? ByteBuffer.allocate(0)
+                    : protocol.replyCodec().encode(reply);
             connection.sendMessage(CallProtocol.Frame.CODEC, new CallProtocol.Frame(callId, false, body));
         }
 

@@ -326,12 +326,13 @@ public final class WalPartitionLog implements PartitionLog {
             context.loop().execute(() -> callback.accept(null));
             return;
         }
-        journal.getExports().exportSnapshot(log, getLogStartOffset(), copy -> callback.accept(copy.snapshot()), damage -> {
-            if (damage != null) {
-                journal.reportDamage(log, damage);
-            }
-            callback.accept(null);
-        });
+        journal.getExports()
+                .exportSnapshot(log, getLogStartOffset(), copy -> callback.accept(copy.snapshot()), damage -> {
+                    if (damage != null) {
+                        journal.reportDamage(log, damage);
+                    }
+                    callback.accept(null);
+                });
     }
 
     @Override

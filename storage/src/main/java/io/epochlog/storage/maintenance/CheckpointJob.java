@@ -94,7 +94,8 @@ public final class CheckpointJob {
     }
 
     /** {@code canRepairEvidence} is {@link RepairScheduler#canRepairEvidence}. */
-    public CheckpointJob(StoreContext context, Checkpoint previous, StoreState state, CacheView view, boolean canRepairEvidence) {
+    public CheckpointJob(
+            StoreContext context, Checkpoint previous, StoreState state, CacheView view, boolean canRepairEvidence) {
         this.canRepairEvidence = canRepairEvidence;
         this.context = context;
         this.previous = previous;
@@ -179,7 +180,7 @@ public final class CheckpointJob {
                             new SegmentAppender.Source(captured.batches, view, logPlan),
                             captured.replacement,
                             captured.keepsExpiredSegments,
- canRepairEvidence);
+                            canRepairEvidence);
         }
         writeBatch.submitWrites();
     }

@@ -160,7 +160,8 @@ public final class Checkpointer {
             cleanupTimer = null;
         }
         long startNanos = context.loop().getMonotonicNanos();
-        CheckpointJob job = new CheckpointJob(context, checkpoint, state, cache.getView(), evidenceRepairCondition.getAsBoolean());
+        CheckpointJob job =
+                new CheckpointJob(context, checkpoint, state, cache.getView(), evidenceRepairCondition.getAsBoolean());
         DoubleSupplier dueFraction =
                 schedule.beginCheckpoint(job.getCapturedLogs().size());
         EventLoop writerThread = context.threads().getWriters().getFirst().thread();

@@ -93,20 +93,18 @@ public record LocalRepairSource(StoreContext context, StoreJournal journal) impl
             deliverResult(SnapshotCopy.UNAVAILABLE, callback);
             return;
         }
-        journal.getExports()
-                .exportSnapshot(log, offset, copy -> callback.accept(copy), damage -> {
-                    if (damage == null) {
-                        callback.accept(null);
-                        return;
-                    }
-                    journal.getRepairs().recordDamage(log, damage);
-                    OffsetRange range = damage.getRange();
-                    SnapshotCopy lostCopy = journal.getRepairs().isPrefixUncorrectable(log)
-                            ? SnapshotCopy.UNCORRECTABLE
-                            : SnapshotCopy.LOST;
-                    // Batches from the log start on can still be repaired.
-                    callback.accept(range == null || range.endOffset() <= offset ? lostCopy : SnapshotCopy.UNAVAILABLE);
-                });
+        journal.getExports().exportSnapshot(log, offset, copy -> callback.accept(copy), damage -> {
+            if (damage == null) {
+                callback.accept(null);
+                return;
+            }
+            journal.getRepairs().recordDamage(log, damage);
+            OffsetRange range = damage.getRange();
+            SnapshotCopy lostCopy =
+                    journal.getRepairs().isPrefixUncorrectable(log) ? SnapshotCopy.UNCORRECTABLE : SnapshotCopy.LOST;
+            // Batches from the log start on can still be repaired.
+            callback.accept(range == null || range.endOffset() <= offset ? lostCopy : SnapshotCopy.UNAVAILABLE);
+        });
     }
 
     @Override

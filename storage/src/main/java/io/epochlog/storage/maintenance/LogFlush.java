@@ -97,7 +97,11 @@ final class LogFlush {
         runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(), () -> nextFileId++);
     }
 
-    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, boolean keepsExpiredSegments, boolean canRepairEvidence)
+    Result writeFiles(
+            SegmentAppender.Source source,
+            @Nullable LogReplacement replacement,
+            boolean keepsExpiredSegments,
+            boolean canRepairEvidence)
             throws IOException {
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
@@ -166,11 +170,10 @@ final class LogFlush {
         LogSnapshot prefix = replacement.prefix();
         if (prefix != null && prefix.offset() >= log.start().offset()) {
             log = replacer.splitAt(log, prefix.offset());
-            ProducerSnapshot producers =
-                    prefix.producerFile() != null
-                            ? prefix.toProducerSnapshot()
-                            : writeSnapshot(prefix.offset(), prefix.producerState())
-                                    .withDroppedTimestamps(prefix.droppedTimestamps());
+            ProducerSnapshot producers = prefix.producerFile() != null
+                    ? prefix.toProducerSnapshot()
+                    : writeSnapshot(prefix.offset(), prefix.producerState())
+                            .withDroppedTimestamps(prefix.droppedTimestamps());
             dropSegments(addDroppedTimestamps(producers, openStoredProducers()));
             dropRecentSnapshotIfDamaged();
         }
@@ -222,7 +225,8 @@ final class LogFlush {
         return image.logStartOffset();
     }
 
-    private void dropExpiredSegments(long limitOffset, boolean canRepairEvidence) throws IOException, DamagedDataException {
+    private void dropExpiredSegments(long limitOffset, boolean canRepairEvidence)
+            throws IOException, DamagedDataException {
         int droppedCount =
                 log.segments().size() - log.listSegmentsFrom(limitOffset).size();
         if (droppedCount == 0) {

@@ -42,7 +42,11 @@ final class BatchDigestReader {
     private int readCount;
     private long decodedBytes;
 
-    BatchDigestReader(SegmentReader reader, PartitionId partitionId, StoredLog log, Consumer<DamagedDataException> damageListener) {
+    BatchDigestReader(
+            SegmentReader reader,
+            PartitionId partitionId,
+            StoredLog log,
+            Consumer<DamagedDataException> damageListener) {
         this.damageListener = damageListener;
         this.reader = reader;
         this.partitionId = partitionId;

@@ -82,7 +82,8 @@ public final class SnapshotCapture {
             }
         }
         if (unflushedBatches != null) {
-            new BatchDigestReader(reader, partitionId, producerSource, _ -> {}).addCachedDigests(overlay, unflushedBatches);
+            new BatchDigestReader(reader, partitionId, producerSource, _ -> {})
+                    .addCachedDigests(overlay, unflushedBatches);
         }
         return buildSnapshot(
                 reader,

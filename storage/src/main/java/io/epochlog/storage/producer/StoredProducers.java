@@ -284,8 +284,9 @@ public record StoredProducers(
         SegmentIndex.ProducerBatchVisitor visitor = (producerId, epoch, firstSequence, recordCount, baseOffset) ->
                 changes.computeIfAbsent(producerId, ProducerEntry::new)
                         .addBatch(epoch, firstSequence, recordCount, baseOffset);
-        Consumer<Collection<ProducerEntry>> digests =
-                addsDigests ? new BatchDigestReader(reader, partitionId, log, evidenceDamageListener)::addDigests : _ -> {};
+        Consumer<Collection<ProducerEntry>> digests = addsDigests
+                ? new BatchDigestReader(reader, partitionId, log, evidenceDamageListener)::addDigests
+                : _ -> {};
         List<ProducerRun> runs = addsDigests ? addDigestsToRecentRuns(snapshot, writer, digests) : snapshot.listRuns();
         long offset = snapshot.offset();
         int runCount = 0;
