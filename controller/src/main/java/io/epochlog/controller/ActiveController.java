@@ -502,7 +502,12 @@ final class ActiveController {
                         .limit(MAX_DESCRIBED_RECOVERIES)
                         .map(partitionId -> recoveries.describeElection(batch, partitionId))
                         .toList(),
-                loadBalancer.isBalancing());
+                loadBalancer.isBalancing(),
+                batch.getImage().getBrokers().stream()
+                        .map(broker -> broker.identity().brokerId())
+                        .filter(brokerId ->
+                                batch.getState().getEvidence(brokerId).declaredLost())
+                        .toList());
     }
 
     private ReplicaPlacer createPlacer(ControllerState state) {

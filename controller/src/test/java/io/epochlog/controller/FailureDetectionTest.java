@@ -72,6 +72,23 @@ class FailureDetectionTest {
     }
 
     @Test
+    void reportsBrokerAsDeclaredLostUntilItRegistersAgain() {
+        cluster.getBroker(1).node.kill();
+        waitUntilBroker2Leads();
+        assertThat(cluster.sendRequest(new ControllerRequest.DescribeControllers()))
+                .hasFieldOrPropertyWithValue("declaredLostBrokerIds", List.of());
+
+        cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(1, 1)));
+        assertThat(cluster.sendRequest(new ControllerRequest.DescribeControllers()))
+                .hasFieldOrPropertyWithValue("declaredLostBrokerIds", List.of(1));
+
+        cluster.startBrokers(1);
+        cluster.waitUntil(() -> cluster.isLive(1));
+        assertThat(cluster.sendRequest(new ControllerRequest.DescribeControllers()))
+                .hasFieldOrPropertyWithValue("declaredLostBrokerIds", List.of());
+    }
+
+    @Test
     void failsBrokerWithStalledDiskUntilTheStallEnds() {
         cluster.getBroker(1).walStallMs = 2_000;
         waitUntilBroker2Leads();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param activeId null if no controller is active; the lists are then empty
  * @param diskFullBrokerIds from the heartbeats of the brokers; printed as a part of their health
+ * @param declaredLostBrokerIds the brokers that no election waits for; empty below feature version 4
  * @param error why {@code activeId} is null
  */
 public record ControllerHealth(
@@ -20,6 +21,7 @@ public record ControllerHealth(
         List<Integer> controllerIds,
         List<Integer> failedIds,
         @JsonIgnore List<Integer> diskFullBrokerIds,
+        @JsonIgnore List<Integer> declaredLostBrokerIds,
         @Nullable String error) {
     /** Longer than a controller failover. */
     private static final int MAX_TIMEOUT_MS = 3_000;
@@ -30,14 +32,19 @@ public record ControllerHealth(
             OperatorResponse.Controllers quorum =
                     view.fetchControllers(Math.clamp(timeout.toMillis() / 2, 1, MAX_TIMEOUT_MS));
             return new ControllerHealth(
-                    quorum.activeId(), quorum.controllerIds(), quorum.failedIds(), quorum.diskFullBrokerIds(), null);
+                    quorum.activeId(),
+                    quorum.controllerIds(),
+                    quorum.failedIds(),
+                    quorum.diskFullBrokerIds(),
+                    quorum.declaredLostBrokerIds(),
+                    null);
         } catch (CommandException e) {
             return createUnknown(e.getMessage());
         }
     }
 
     public static ControllerHealth createUnknown(@Nullable String error) {
-        return new ControllerHealth(null, List.of(), List.of(), List.of(), error);
+        return new ControllerHealth(null, List.of(), List.of(), List.of(), List.of(), error);
     }
 
     public boolean hasFailure() {

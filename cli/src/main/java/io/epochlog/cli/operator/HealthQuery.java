@@ -49,6 +49,7 @@ final class HealthQuery {
                         .map(topic -> describeTopic(topic, controllers, writable))
                         .toList());
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
+        controllers.declaredLostBrokerIds().forEach(awaitedBrokerIds::remove);
         ClusterHealth cluster =
                 ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
         List<Integer> slowBrokerIds =

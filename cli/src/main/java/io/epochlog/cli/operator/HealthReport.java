@@ -12,7 +12,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 /**
  * The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded.
  *
- * @param awaitedBrokers the brokers that are down and hold a replica of a partition without a leader
+ * @param awaitedBrokers the brokers that are down, are not declared lost, and hold a replica of a partition without a leader
  */
 public record HealthReport(
         @JsonUnwrapped ClusterHealth cluster,
@@ -51,8 +51,7 @@ public record HealthReport(
     public String formatSummary() {
         return cluster.hasResult()
                 ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)
-                        + ClusterHealth.formatProblem(
-                                "brokers that elections wait for, unless declared lost", awaitedBrokers)
+                        + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
                         + "\n" + controllers.formatSummary()
                 : cluster.formatSummary();
     }

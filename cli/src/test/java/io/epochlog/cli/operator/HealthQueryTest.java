@@ -16,15 +16,22 @@ class HealthQueryTest {
 
     @Test
     void namesFailedReplicaOfLeaderlessPartition() {
-        ClusterView view = ClusterView.connect(
-                (broker, request) -> failFirstBroker(cluster.sendRequest(broker, request)),
-                List.of(new Endpoint("host", 2)));
+        HealthReport report = fetchReportWithoutFirstBroker();
 
-        HealthReport report = new HealthQuery(view).fetchReport(Duration.ofSeconds(1));
-
-        assertThat(report.formatSummary()).contains("brokers that elections wait for, unless declared lost (1): 1");
+        assertThat(report.formatSummary()).contains("brokers that elections wait for (1): 1");
         assertThat(report.formatWithCommands("--bootstrap-server host:2"))
                 .endsWith("\n  epochlog broker declare-lost 1 --accept-data-loss --bootstrap-server host:2");
+    }
+
+    @Test
+    void omitsReplicaThatIsDeclaredLost() {
+        cluster.declaredLostBrokerIds = List.of(1);
+
+        HealthReport report = fetchReportWithoutFirstBroker();
+
+        assertThat(report.awaitedBrokers()).isEmpty();
+        assertThat(report.formatWithCommands("--bootstrap-server host:2"))
+                .doesNotContain("declare-lost", "elections wait for");
     }
 
     @Test
@@ -33,6 +40,13 @@ class HealthQueryTest {
         cluster.unreachableBrokerIds.addAll(cluster.logs.keySet());
 
         assertThatThrownBy(view::fetchSlowBrokerIds).hasMessageContaining("no answer");
+    }
+
+    private HealthReport fetchReportWithoutFirstBroker() {
+        ClusterView view = ClusterView.connect(
+                (broker, request) -> failFirstBroker(cluster.sendRequest(broker, request)),
+                List.of(new Endpoint("host", 2)));
+        return new HealthQuery(view).fetchReport(Duration.ofSeconds(1));
     }
 
     private static OperatorResponse failFirstBroker(OperatorResponse response) {
@@ -61,9 +75,6 @@ class HealthQueryTest {
                                 -1,
                                 0,
                                 List.of()))));
-            case OperatorResponse.Failure(String message)
-            when message.contains("DescribeControllers") ->
-                new OperatorResponse.Controllers(9, List.of(9), List.of(), List.of(), false);
             default -> response;
         };
     }

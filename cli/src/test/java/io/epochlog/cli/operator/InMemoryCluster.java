@@ -32,6 +32,7 @@ final class InMemoryCluster implements OperatorTransport {
     final Map<Integer, Log> logs = new TreeMap<>();
     final Set<Integer> unreachableBrokerIds = new HashSet<>();
     List<Integer> diskFullBrokerIds = List.of();
+    List<Integer> declaredLostBrokerIds = List.of();
     OffsetGaps gaps = OffsetGaps.NONE;
     boolean writable = true;
     final Set<Integer> staleBrokerIds = new HashSet<>();
@@ -102,7 +103,8 @@ final class InMemoryCluster implements OperatorTransport {
                         new LogPosition(log.history.getLast().epoch(), log.endOffset),
                         42)));
             case OperatorRequest.DescribeControllers _ ->
-                new OperatorResponse.Controllers(100, List.of(100), List.of(), diskFullBrokerIds, false);
+                new OperatorResponse.Controllers(
+                        100, List.of(100), List.of(), diskFullBrokerIds, false, declaredLostBrokerIds);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));

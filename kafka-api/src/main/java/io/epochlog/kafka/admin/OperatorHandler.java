@@ -152,7 +152,8 @@ public final class OperatorHandler implements RequestDecoder {
                         status.controllers().keySet().stream().sorted().toList(),
                         status.failedControllerIds(),
                         status.diskFullBrokerIds(),
-                        status.balancingLoad())
+                        status.balancingLoad(),
+                        status.declaredLostBrokerIds())
                 : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 

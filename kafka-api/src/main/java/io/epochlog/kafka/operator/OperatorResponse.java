@@ -59,7 +59,8 @@ public sealed interface OperatorResponse {
             List<Integer> controllerIds,
             List<Integer> failedIds,
             List<Integer> diskFullBrokerIds,
-            @Since(4) boolean balancingLoad)
+            @Since(4) boolean balancingLoad,
+            @Since(4) List<Integer> declaredLostBrokerIds)
             implements OperatorResponse {}
 
     /** The checksum of the batches up to {@code endOffset}, headers included. */

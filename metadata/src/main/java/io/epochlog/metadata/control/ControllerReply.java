@@ -48,7 +48,8 @@ public sealed interface ControllerReply {
             long metadataIndex,
             int recoveryCount,
             List<RecoveryStatus> recoveries,
-            @Since(4) boolean balancingLoad)
+            @Since(4) boolean balancingLoad,
+            @Since(4) List<Integer> declaredLostBrokerIds)
             implements ControllerReply {}
 
     /**
