@@ -24,8 +24,9 @@ missed an original at a former leader. A flag marks them, so that a pass knows t
 an idle producer left a header once others superseded it.
 
 Removed headers look like skipped sequences, after which a renumbered batch must fail. A pass cannot tell the two apart: after a crash or a repair it
-meets fillers above its cleaned offset. So the leader flags a real gap when it appends. A gap from before the topic was compacted has no flag, and counts only
-among the last 16 batches.
+meets fillers above its cleaned offset. So the leader flags a real gap when it appends. At first it did so only in compacted topics, so a skipped batch was
+appended after its successors if compaction was turned on in between (`failsRenumberedBatchFromSkippedRange`). A gap that a release before 0.4.0 appended has
+no flag, and counts only among the last 16 batches. That matters only to a client that holds the skipped batch through the upgrade, the finalization and a pass.
 
 ## What stricter checks and more seeds found
 

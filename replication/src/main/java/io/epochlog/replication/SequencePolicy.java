@@ -213,7 +213,8 @@ final class SequencePolicy {
                 || (attempt.waiting().match() instanceof BatchMatch.Absent(boolean sequenceReused) && sequenceReused)) {
             state.markSequenceReused();
         }
-        if (check instanceof SequenceCheck.Gap && leader.getConfig().isCompacted()) {
+        if (check instanceof SequenceCheck.Gap) {
+            // Compaction can be turned on before the client renumbers the skipped batch.
             RetryEvidence.markSequenceGap(bytes.slice());
         }
         state.setConnection(connectionId, leader.getLog().getLogEndOffset());
