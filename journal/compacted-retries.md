@@ -38,3 +38,11 @@ no flag, and counts only among the last 16 batches. That matters only to a clien
   restarted `delete.retention.ms` at each restart, so a pass now ends with a second checkpoint.
 - **A repair that ignores the compaction state** was undetected in 1,000 seeds. A fault that damaged one batch per segment, with uncleaned sources,
   did not help: a repair salvages the other batches. With every batch damaged, 6 of 60 seeds detect it.
+
+## Found by reading
+
+- **Replay trusted `baseEpoch` from the WAL,** although the copied prefix is in a checkpoint. With an older manifest, the replica kept its own prefix for good.
+  Replay now keeps the manifest's value, and each change requests a checkpoint.
+- **The salvage of a WAL frame took the record count as the witness of a damaged batch's offset count.** A damaged value in a compacted batch therefore ended all logs
+  of the broker. An erased offset count of a batch with one record was accepted: the log ended too early without a report, or the broker did not start.
+  The witness is now the next batch of the append, or an `EndAppend` entry. Refusing batches below the compaction point would have fixed only the second case.

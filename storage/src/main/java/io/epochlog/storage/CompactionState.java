@@ -66,10 +66,11 @@ public record CompactionState(
                 Math.min(purgedOffset, offset));
     }
 
-    /** Returns this state without the progress that passes have made since {@code earlier}. */
-    public CompactionState omitPassesSince(CompactionState earlier) {
+    /** Returns this state without the progress that passes and prefix copies have made since {@code earlier}. */
+    public CompactionState omitProgressSince(CompactionState earlier) {
         long offset = Math.min(cleanedOffset, earlier.cleanedOffset);
-        return withProgress(Math.min(horizon, offset), offset, Math.min(purgedOffset, earlier.purgedOffset));
+        return withProgress(Math.min(horizon, offset), offset, Math.min(purgedOffset, earlier.purgedOffset))
+                .withBaseEpoch(earlier.baseEpoch);
     }
 
     public CompactionState withNextHorizon(long offset, long timeMs) {

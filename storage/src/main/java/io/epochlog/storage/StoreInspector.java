@@ -175,6 +175,7 @@ public final class StoreInspector {
                         "offset=" + install.snapshot().offset());
             case WalEntry.SetCompaction change ->
                 new WalRecord(type, change.partitionId(), change.state().toString());
+            case WalEntry.EndAppend end -> new WalRecord(type, null, "endOffset=" + end.endOffset());
             case WalEntry.DeleteLog delete -> new WalRecord(type, delete.partitionId(), "");
             case WalEntry.MarkDamaged mark -> new WalRecord(type, mark.partitionId(), "");
             case WalEntry.RaiseFeatureVersion raise ->

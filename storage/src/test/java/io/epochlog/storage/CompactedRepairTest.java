@@ -116,6 +116,35 @@ final class CompactedRepairTest {
     }
 
     @Test
+    void prefixCopyIsRepeatedIfTheManifestIsOlderThanTheWal() {
+        StoreFixture fixture = target.fixture();
+        target.compactLog();
+        fixture.forceCheckpoint();
+        SimulatedDisk.Snapshot beforeCopy = fixture.disk.captureSnapshot();
+        copyPrefixOfBaseEpoch(5);
+        SimulatedDisk.Snapshot afterCopy = fixture.disk.captureSnapshot();
+        fixture.node.losePower();
+        fixture.disk.restoreSnapshot(beforeCopy.replaceFiles(afterCopy, path -> path.endsWith(".wal")));
+        fixture.openStore();
+        assertThat(target.getState().baseEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void completedPrefixCopySurvivesARestart() {
+        copyPrefixOfBaseEpoch(5);
+        target.fixture().simulation.runForMs(1_000);
+        target.fixture().restartAfterPowerLoss();
+        assertThat(target.getState().baseEpoch()).isEqualTo(5);
+    }
+
+    private void copyPrefixOfBaseEpoch(int baseEpoch) {
+        source.getLog().getCompaction().setState(source.getState().withBaseEpoch(baseEpoch));
+        target.getLog().getCompaction().copyPrefix(baseEpoch, 16);
+        target.fixture().waitUntil(() -> target.getState().baseEpoch() == baseEpoch);
+        target.fixture().awaitDurable();
+    }
+
+    @Test
     void pendingPrefixCopyDoesNotDelayFetch() {
         replicas.unreachableIndexes.add(1);
         target.getLog().getCompaction().copyPrefix(5, 16);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.file.FileIo;
 import io.epochlog.storage.wal.WalFile;
 import io.epochlog.storage.wal.WalFrames;
 import java.io.IOException;
@@ -180,6 +181,49 @@ class WalSalvageTest {
         replicas.restartAll();
         assertThat(replicas.getStore(0).store.getDiskReport().allPartitionsDamaged())
                 .isTrue();
+    }
+
+    @ParameterizedTest(name = "followedInSameAppend={0}")
+    @ValueSource(booleans = {false, true})
+    void overwrittenValueInCompactedBatchLosesNothing(boolean followedInSameAppend) throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        commitCompactedBatch(replicas, followedInSameAppend);
+        overwriteBatch(replicas, 0, 9, 70, 30);
+        replicas.restartAll();
+        replicas.awaitIntactLogs();
+    }
+
+    /** Without its last offset delta, the batch has as many offsets as records, like one that was never compacted. */
+    @ParameterizedTest(name = "followedInSameAppend={0}")
+    @ValueSource(booleans = {false, true})
+    void erasedOffsetCountOfCompactedBatchIsReported(boolean followedInSameAppend) throws IOException {
+        ReplicatedStores replicas = createStores(1);
+        commitCompactedBatch(replicas, followedInSameAppend);
+        ReplicatedStores.Location location = replicas.findBatch(0, 9, ".wal");
+        long bitIndex = (location.position() + 26L) * 8;
+        replicas.getStore(0).disk.flipBit(location.path(), bitIndex);
+        replicas.getStore(0).disk.flipBit(location.path(), bitIndex + 1);
+        replicas.restartAll();
+        assertThat(replicas.getStore(0).store.getDiskReport().allPartitionsDamaged())
+                .isTrue();
+    }
+
+    /** Appends offsets 9 to 12 with one record, as a follower copies them, and then another frame. */
+    private static void commitCompactedBatch(ReplicatedStores replicas, boolean followedInSameAppend) {
+        ByteBuffer compacted = TestBatches.createBatch(9, 3, TestBatches.Sequence.NONE, 40, Compression.NONE, 0);
+        compacted.putInt(23, 3);
+        BatchHeader.setAttributes(compacted, 0);
+        List<ByteBuffer> batches = followedInSameAppend
+                ? List.of(compacted, TestBatches.createBatch(13, 3, TestBatches.Sequence.NONE, 40, Compression.NONE, 0))
+                : List.of(compacted);
+        for (StoreFixture fixture : replicas.stores) {
+            fixture.getLog().append(FileIo.concatenateBuffers(batches), TestBatches.APPEND_TIME_MS);
+            fixture.getLog().advanceHighWatermark(fixture.getLog().getLogEndOffset());
+            fixture.awaitDurable();
+            fixture.getLog().startEpoch(4);
+            fixture.awaitDurable();
+        }
+        replicas.batches.addAll(batches);
     }
 
     @Test

@@ -152,6 +152,10 @@ public final class StoreJournal {
         }
         Invariants.checkState(
                 compaction.isWellFormed(), "partition=%s cannot have compaction=%s", log.getPartitionId(), compaction);
+        if (compaction.baseEpoch() != log.getCompaction().baseEpoch()) {
+            // A restart takes baseEpoch only from a checkpoint. Losing it would repeat the prefix copy.
+            checkpointer.requestCleanup();
+        }
         applyEntry(new WalEntry.SetCompaction(log.getPartitionId(), compaction, log.getHighWatermark()));
         compactionObserver.accept(log);
         Runnable changeListener = log.findCompactionListener();
@@ -173,11 +177,16 @@ public final class StoreJournal {
                 - batches.position();
         CachedBatches cachedBatches = log.getCachedBatches();
         int previousCount = cachedBatches.getCount();
+        boolean lastBatchLacksRecords = false;
         for (int position = batches.position();
                 position < batches.limit();
                 position += BatchHeader.getBatchSize(batches, position)) {
             cachedBatches.addBatch(batches, position, address + position, appendTimeMs);
             log.trackTransaction(batches, position);
+            lastBatchLacksRecords = BatchHeader.lacksRecords(batches, position);
+        }
+        if (lastBatchLacksRecords && state.getFeatureVersion() >= FeatureVersion.V4) {
+            wal.appendEntry(new WalEntry.EndAppend(log.getLogEndOffset()), state.getFeatureVersion());
         }
         checkpointer.getSchedule().recordBatches(cachedBatches.getCount() - previousCount);
         state.markDirty(log);

@@ -151,6 +151,7 @@ public final class StoreState {
                 log.advanceHighWatermark(change.highWatermark());
                 log.setCompaction(change.state());
             }
+            case WalEntry.EndAppend _ -> {}
             case WalEntry.DeleteLog delete -> {
                 LogState log = getLogForUpdate(delete.partitionId());
                 log.markDeleted();

@@ -170,20 +170,20 @@ public final class StoreLoader implements WalFrames.EntryHandler {
 
     @Override
     public void handleEntry(WalEntry entry) {
-        state.applyEntry(entry instanceof WalEntry.SetCompaction change ? omitLostPasses(change) : entry);
+        state.applyEntry(entry instanceof WalEntry.SetCompaction change ? omitLostProgress(change) : entry);
     }
 
     /**
-     * The result of a pass is in a checkpoint, which a damaged manifest or a copy of a running broker's files can lack. Such a pass
-     * is repeated. Only the progress that an empty log adopts describes the WAL's batches.
+     * The result of a pass or prefix copy is in a checkpoint, which a damaged manifest or a copy of a running broker's files can lack.
+     * Such work is repeated. Only the progress that an empty log adopts describes the WAL's batches.
      */
-    private WalEntry omitLostPasses(WalEntry.SetCompaction change) {
+    private WalEntry omitLostProgress(WalEntry.SetCompaction change) {
         LogState log = state.getLogForUpdate(change.partitionId());
         return log.getLogEndOffset() == log.getLogStartOffset()
                 ? change
                 : new WalEntry.SetCompaction(
                         change.partitionId(),
-                        change.state().omitPassesSince(log.getCompaction()),
+                        change.state().omitProgressSince(log.getCompaction()),
                         change.highWatermark());
     }
 

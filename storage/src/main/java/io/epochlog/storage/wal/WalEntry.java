@@ -31,6 +31,14 @@ public sealed interface WalEntry {
     @Since(4)
     record SetCompaction(PartitionId partitionId, CompactionState state, long highWatermark) implements WalEntry {}
 
+    /**
+     * Directly follows an append whose last batch has fewer records than offsets. It changes nothing, and lets {@link WalFrameSalvage}
+     * verify the offset count of that batch.
+     */
+    @WireTag(401)
+    @Since(4)
+    record EndAppend(long endOffset) implements WalEntry {}
+
     /** Removes a log. */
     @WireTag(5)
     record DeleteLog(PartitionId partitionId) implements WalEntry {}

@@ -6,6 +6,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.cache.CacheView;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +26,9 @@ public final class WalFrameSalvage implements WalFrames.EntryHandler {
 
     /** Copies of the frame's batches, by address. */
     private final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
+
+    /** By address, the end offsets of batches as stated by the next batch or entry, outside of every batch CRC. */
+    private final Map<Long, Long> endOffsets = new HashMap<>();
 
     private boolean raisesFeatureVersion;
 
@@ -87,10 +91,18 @@ public final class WalFrameSalvage implements WalFrames.EntryHandler {
         CRC32C checksum = new CRC32C();
         checksum.update(payload.slice(0, header.payloadBytes()));
         boolean located = (int) checksum.getValue() == payload.getInt(header.payloadBytes())
-                && batches.values().stream()
-                        .allMatch(batch -> BatchHeader.getOffsetCount(batch, 0) > 0
-                                && BatchHeader.getOffsetCount(batch, 0) == BatchHeader.getRecordCount(batch, 0));
+                && batches.entrySet().stream().allMatch(batch -> hasIntactOffsetCount(batch.getKey(), batch.getValue()));
         return located ? List.copyOf(batches.keySet()) : null;
+    }
+
+    private boolean hasIntactOffsetCount(long address, ByteBuffer batch) {
+        long baseOffset = BatchHeader.getBaseOffset(batch, 0);
+        int recordCount = BatchHeader.getRecordCount(batch, 0);
+        long offsetCount = endOffsets.getOrDefault(address, baseOffset + recordCount) - baseOffset;
+        return offsetCount > 0
+                && offsetCount == BatchHeader.getOffsetCount(batch, 0)
+                && 0 <= recordCount
+                && recordCount <= offsetCount;
     }
 
     @Override
@@ -105,7 +117,11 @@ public final class WalFrameSalvage implements WalFrames.EntryHandler {
                 throw new MalformedDataException(
                         "the batch at address=" + batchAddress + " has sizeBytes=" + sizeBytes);
             }
-            batches.put(batchAddress, view.copyBytes(batchAddress, sizeBytes));
+            ByteBuffer batch = view.copyBytes(batchAddress, sizeBytes);
+            if (batchAddress > address) {
+                endOffsets.put(batches.lastKey(), BatchHeader.getBaseOffset(batch, 0));
+            }
+            batches.put(batchAddress, batch);
             batchAddress += sizeBytes;
         }
     }
@@ -113,6 +129,9 @@ public final class WalFrameSalvage implements WalFrames.EntryHandler {
     @Override
     public void handleEntry(WalEntry entry) {
         raisesFeatureVersion |= entry instanceof WalEntry.RaiseFeatureVersion;
+        if (entry instanceof WalEntry.EndAppend(long endOffset) && !batches.isEmpty()) {
+            endOffsets.put(batches.lastKey(), endOffset);
+        }
     }
 
     /** Returns whether the salvaged frame itself enables range repair. */
@@ -122,6 +141,7 @@ public final class WalFrameSalvage implements WalFrames.EntryHandler {
 
     private boolean parseBatches() {
         batches.clear();
+        endOffsets.clear();
         try {
             WalFrames.parseEntries(view, frameAddress, header.payloadBytes(), this);
             return true;
