@@ -24,10 +24,14 @@ Later checkpoints wait for a stable barrier by argument alone: 500,000 schedules
 | Distributing the time | In heartbeat answers; a controller-only entry every 5 s; three image changes per 10 minutes for recoveries | An image record each second, which every broker would sync |
 | An upgraded cluster before finalization | The wall clock rules of 0.3.3, with committed expiries | No expiry by time: at 50 MB/s a broker gains 4.3 TB a day. Observed ages alone: the same for 30 days of retention |
 | The first time | The lowest of the brokers' medians, less the jumps that they remember | The controller's clock: one wrong clock expires records early (seed 15) |
-| Barriers | None for expiries. A recovery can lose those that no broker had persisted | One each: the metadata would never be stable |
+| Barriers | None for expiries. The leader syncs its own image before it applies one | One each: the metadata would never be stable |
 
 So `ClockJump`, `ClockJumpFile` and provisional stamps stay, for feature versions below 4 only. `ObservedAges` stays for logs whose last stamp is provisional
 or in the future, because stamps never decrease. `isLogStartCommitted` stays for successors of older leaders. The follower-first expiry is deleted.
+
+At first the leader applied an expiry at once. After a power loss and `cluster recover`, the earliest offset fell from 10 to 0
+(`expiryHoldsAfterAPowerLossAndAClusterRecovery`). Waiting for a majority of brokers would stop size limits while most are down, and waiting for a successful write
+would keep a full disk full. So the leader waits for one attempt, and an expiry that only a lost disk had can still be undone.
 
 ## Measurements
 

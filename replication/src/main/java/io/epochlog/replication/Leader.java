@@ -291,7 +291,7 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
                                 state.replicas().size());
         gaps = state.getGaps();
         if (state.minLogStartOffset() > minLogStartOffset) {
-            context.controller().awaitStableMetadata(() -> raiseMinLogStart(state.minLogStartOffset()));
+            context.controller().awaitStableLogStarts(() -> raiseMinLogStart(state.minLogStartOffset()));
         } else {
             minLogStartOffset = state.minLogStartOffset();
         }

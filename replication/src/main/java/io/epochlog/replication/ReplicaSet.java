@@ -202,7 +202,7 @@ final class ReplicaSet {
         }
         DeferredLeader deferred = new DeferredLeader(state.epoch(), () -> beginLeadership(replica));
         replica.beginRole(deferred);
-        context.controller().awaitStableMetadata(deferred::startUnlessClosed);
+        context.controller().awaitStableLogStarts(deferred::startUnlessClosed);
     }
 
     /** Reads the image again, because the topic's settings and the partition's version can change within the epoch. */

@@ -149,6 +149,16 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     @Override
+    public void awaitStableLogStarts(Runnable task) {
+        int generation = getImage().getGeneration();
+        awaitStableMetadata(() -> store.awaitWriteAttempt(() -> {
+            if (getImage().getGeneration() == generation) {
+                task.run();
+            }
+        }));
+    }
+
+    @Override
     public void awaitElections(Runnable task) {
         electionWaiters.awaitElections(task);
     }

@@ -36,6 +36,7 @@ final class MetadataStore {
     private @Nullable List<MetadataRecord> pendingRecords;
 
     private List<Runnable> pendingCallbacks = new ArrayList<>();
+    private List<Runnable> attemptCallbacks = new ArrayList<>();
     private long persistedBarrier;
     private boolean dirty;
     private boolean writing;
@@ -111,6 +112,16 @@ final class MetadataStore {
         putContent(content);
     }
 
+    /** Runs {@code callback} once all earlier changes are durable or their write has failed, possibly inside this call. */
+    void awaitWriteAttempt(Runnable callback) {
+        if (!hasImage() || !(dirty || writing)) {
+            callback.run();
+            return;
+        }
+        attemptCallbacks.add(callback);
+        putContent(content);
+    }
+
     <T> void computeOnDiskThread(Supplier<T> computation, Consumer<T> callback) {
         diskLoop.execute(() -> {
             T result = computation.get();
@@ -126,8 +137,10 @@ final class MetadataStore {
         MetadataFile.Content writtenContent = content;
         List<MetadataRecord> changes = pendingRecords;
         List<Runnable> callbacks = pendingCallbacks;
+        List<Runnable> callbacksAfterAttempt = attemptCallbacks;
         pendingRecords = new ArrayList<>();
         pendingCallbacks = new ArrayList<>();
+        attemptCallbacks = new ArrayList<>();
         dirty = false;
         writing = true;
         diskLoop.execute(() -> {
@@ -138,6 +151,7 @@ final class MetadataStore {
             } catch (IOException e) {
                 loop.execute(() -> retryWrite(e, callbacks));
             }
+            callbacksAfterAttempt.forEach(loop::execute);
         });
     }
 
@@ -162,7 +176,7 @@ final class MetadataStore {
     }
 
     private void flushIfAwaited() {
-        if (!pendingCallbacks.isEmpty() || getImage().getHistory().lastBarrier() > persistedBarrier) {
+        if (!pendingCallbacks.isEmpty() || !attemptCallbacks.isEmpty() || getImage().getHistory().lastBarrier() > persistedBarrier) {
             flushChanges();
         }
     }

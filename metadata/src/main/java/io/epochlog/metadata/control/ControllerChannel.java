@@ -85,6 +85,14 @@ public interface ControllerChannel {
         task.run();
     }
 
+    /**
+     * Like {@link #awaitStableMetadata}, for a log start. An expiry has no barrier, so this also waits until the local copy of the
+     * current image is synced, or that write has failed: a full disk needs the expiry to free space.
+     */
+    default void awaitStableLogStarts(Runnable task) {
+        awaitStableMetadata(task);
+    }
+
     /** Runs {@code task} once no broker is live whose failure the controller expects, or after a timeout; usually inside this call. */
     default void awaitElections(Runnable task) {
         task.run();

@@ -9,6 +9,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,25 @@ final class EarliestOffsetTest {
         scenario.forceElection(2, C, A, B);
 
         assertThat(listEarliestOffset(C)).isEqualTo("offset=10");
+    }
+
+    @Test
+    void expiryHoldsAfterAPowerLossAndAClusterRecovery() {
+        List<Integer> brokerIds = List.of(A, B, C, Scenario.D, 4);
+        scenario.runForMs(RETENTION_MS - 500);
+        brokerIds.forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 2_000));
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 2_000));
+        waitForExpiry();
+        brokerIds.forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.cluster.restoreControllers(Map.of());
+        brokerIds.forEach(scenario.cluster::startNode);
+        scenario.waitUntil(scenario.cluster.startRecovery(101, Set.of(), 10_000)::isDone);
+        scenario.cluster.endRecovery();
+        scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0
+                && scenario.getState().leader() != null
+                && scenario.isEpochCommitted(scenario.getLeaderId(), Scenario.PARTITION_ID));
+
+        assertThat(listEarliestOffset(scenario.getLeaderId())).isEqualTo("offset=10");
     }
 
     /** A leader before 0.4.0 commits no expiry, and sends it to its followers first. */
