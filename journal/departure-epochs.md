@@ -1,11 +1,17 @@
-# Lineage around each replica's departure
+# The lineage of a partition with an absent replica
 
-**Problem.** While a replica was absent, pruning kept the newest 1,024 epochs and the oldest 128. A second replica that left later, missed
-over 1,024 epochs and was forced to lead found no entry that continued its log, and quarantined its last committed batches.
+**Problem.** A forced leader needs the entry that continues its last epoch, to tell its committed tail from a replaced one. Without it, the batches above
+its high watermark go to quarantine. The controller does not know an absent replica's last epoch.
 
-**Fix.** Replay derives each absent replica's departure epoch, and pruning keeps 128 ancestors around it. A log record per departure was
-rejected, because a failover would write one more record per partition. One entry is not enough: the replica's log can end before its departure, if
-the epochs between committed nothing. Snapshots store the epochs from feature version 4. An unknown one keeps the oldest 128, as before.
+| Pruning while a replica is absent | Outcome |
+|---|---|
+| Keep the newest 1,024 epochs and the oldest 128 (0.3.1) | A second replica that left later lost its last committed batches |
+| Keep 128 ancestors around each replica's departure from the ISR | Built, with derived state and a snapshot record. A replica that followed over 64 epochs outside the ISR still lost them: 13 of 16 records stayed in `forcedLeaderThatFollowedOutsideTheIsrKeepsItsCommittedRecords` |
+| Leaders report each follower's epoch | Not built. A leader can fail before its report, and the replica can have followed more |
+| **No pruning** | Chosen. It is the rule of the replicas' histories, and deletes `DepartureEpochs` and `encodeWithDepartures` |
 
-**Remaining.** If no survivor of a `cluster recover` saw the next epoch, committed and replaced tails look the same, and both go to quarantine.
-So does the tail of a replica that follows over 64 epochs without rejoining the ISR, and then misses 1,024.
+**Cost.** About 8 bytes per epoch until the replica returns or is replaced. Extrapolated: a broker with 1,333 replicas that stays dead and assigned for a year,
+at ten leader changes a day, adds 39 MB on each controller. The histories of the other replicas already grew alike.
+
+**Remaining.** If no survivor of a `cluster recover` saw the next epoch, or a disk older than the pruned range is restored, committed and replaced tails look
+the same, and both go to quarantine. Lineages that 0.3.1 to 0.3.3 pruned keep their retained entries, so the code that reads those stays.

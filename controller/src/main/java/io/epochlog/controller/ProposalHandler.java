@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Decides the proposals of replicas. Confined to the state thread. */
 final class ProposalHandler {
     private static final int MAX_DEFERRED_STARTS = 5_000;
-    private static final int ABSENT_REPLICA_LINEAGE_FACTOR = 16;
 
     private final LeaderElections elections;
     private final RecoveryElections recoveries;
@@ -212,25 +211,16 @@ final class ProposalHandler {
         elections.reconcilePartition(batch, partitionId);
     }
 
-    /** An absent replica that is forced to lead needs the lineage back to its own last epoch, to keep what was committed. */
+    /**
+     * An absent replica that is forced to lead needs the lineage back to its own last epoch, to keep what was committed. The
+     * controller does not know that epoch, so a lineage, like the replicas' histories, is pruned only while none is absent.
+     */
     private void pruneLineage(WriteBatch batch, PartitionId partitionId, boolean hasNewEntry) {
-        PartitionState partition = batch.getPartition(partitionId);
         EpochLineage lineage = batch.getState().getLineage(partitionId);
-        int absentKeptCount = ABSENT_REPLICA_LINEAGE_FACTOR * lineageEpochCount;
-        if (batch.getImage().areAllReplicasInSync(partition)) {
-            // A departure whose epoch becomes unknown must be within the oldest entries.
-            if ((hasNewEntry && lineage.isPruningDue(lineageEpochCount))
-                    || lineage.hasMoreUnpinnedEntriesThan(lineageEpochCount * 3 / 2)) {
-                batch.addRecord(new ControllerRecord.PruneLineage(partitionId, lineageEpochCount));
-            }
-        } else if (hasNewEntry && lineage.isPruningDue(absentKeptCount)) {
-            batch.addRecord(new ControllerRecord.PutLineage(
-                    partitionId,
-                    lineage.encodeWithDepartures(
-                            absentKeptCount,
-                            batch.getState().listDepartureEpochs(partitionId),
-                            2 * lineageEpochCount,
-                            partition.lastForcedEpoch())));
+        if (batch.getImage().areAllReplicasInSync(batch.getPartition(partitionId))
+                && ((hasNewEntry && lineage.isPruningDue(lineageEpochCount))
+                        || lineage.hasMoreUnpinnedEntriesThan(lineageEpochCount * 3 / 2))) {
+            batch.addRecord(new ControllerRecord.PruneLineage(partitionId, lineageEpochCount));
         }
     }
 

@@ -49,12 +49,6 @@ public sealed interface ControllerRecord {
     @Since(2)
     record PruneLineage(PartitionId partitionId, int keptCount) implements ControllerRecord {}
 
-    /** Replaces the {@link DepartureEpochs} of a partition. Used by snapshots. */
-    @WireTag(540)
-    @Since(4)
-    record PutDepartureEpochs(PartitionId partitionId, Map<Integer, Integer> epochsByBroker)
-            implements ControllerRecord {}
-
     /**
      * Adds to the {@link RecentChanges}: the client connection set a resource to a value, in the first entry after the image at
      * {@code previousIndex}.

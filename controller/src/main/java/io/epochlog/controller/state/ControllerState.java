@@ -49,7 +49,6 @@ public final class ControllerState {
     private PSortedMap<String, ControllerRecord.PutPendingDeletion> pendingDeletions = TreePMap.empty();
     private Set<Integer> unconfirmedBrokerIds = Set.of();
     private @Nullable String haltReason;
-    private DepartureEpochs departures = DepartureEpochs.EMPTY;
     private long lineageBytes;
     private int partitionCount;
     private long nextProducerId;
@@ -71,7 +70,6 @@ public final class ControllerState {
         copy.evidence = evidence;
         copy.walPositions = walPositions;
         copy.lineages = lineages;
-        copy.departures = departures;
         copy.lineageBytes = lineageBytes;
         copy.partitionCount = partitionCount;
         copy.originalReplicas = originalReplicas;
@@ -91,12 +89,6 @@ public final class ControllerState {
         image.toRecords().forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
         evidence.forEach((brokerId, value) -> records.add(new ControllerRecord.PutEvidence(brokerId, value)));
         walPositions.forEach((brokerId, value) -> records.add(new ControllerRecord.PutWalPosition(brokerId, value)));
-        if (image.getFeatureVersion() >= FeatureVersion.V4) {
-            departures
-                    .epochsByPartition()
-                    .forEach((partitionId, epochs) ->
-                            records.add(new ControllerRecord.PutDepartureEpochs(partitionId, epochs)));
-        }
         lineages.forEach((topicId, topicLineages) -> {
             for (int index = 0; index < topicLineages.getLength(); index++) {
                 byte[] bytes = topicLineages.getElement(index);
@@ -160,11 +152,6 @@ public final class ControllerState {
         return partitionId.index() < 0
                 ? EpochLineage.EMPTY
                 : new EpochLineage(getTopicLineages(partitionId).getElement(partitionId.index()));
-    }
-
-    /** Returns the {@link DepartureEpochs} of the partition's absent replicas. */
-    public Collection<Integer> listDepartureEpochs(PartitionId partitionId) {
-        return departures.getEpochsByBroker(partitionId).values();
     }
 
     /** Returns the size of all lineages. */
@@ -252,8 +239,6 @@ public final class ControllerState {
                         : originalReplicas.plus(partitionId, replicas);
             case ControllerRecord.PutLineage(PartitionId partitionId, ByteBuffer entries) ->
                 putLineage(partitionId, EpochLineage.copyFrom(entries));
-            case ControllerRecord.PutDepartureEpochs put ->
-                departures = departures.putEpochs(put.partitionId(), put.epochsByBroker());
             case ControllerRecord.PruneLineage(PartitionId partitionId, int keptCount) -> {
                 int lastForcedEpoch =
                         Objects.requireNonNull(image.findPartition(partitionId)).lastForcedEpoch();
@@ -278,7 +263,6 @@ public final class ControllerState {
             PartitionState before = image.findPartition(partitionId);
             checkTransition(partitionId, before, after);
             indexUpdate.addChange(partitionId, before, after);
-            departures = departures.applyChange(image, partitionId, after);
             partitionCount += before == null ? 1 : 0;
             // A snapshot does not say which partitions its last barrier concerns, so all of them wait.
             if (!image.getHistory().isStable()
@@ -304,7 +288,6 @@ public final class ControllerState {
                 PartitionId partitionId = new PartitionId(topicId, index);
                 indexUpdate.addChange(partitionId, topic.partitions().get(index), null);
                 originalReplicas = originalReplicas.minus(partitionId);
-                departures = departures.putEpochs(partitionId, Map.of());
                 partitionCount--;
                 lineageBytes -= getLineage(partitionId).getBytes().length;
             }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The committed StartEpoch records of one partition, newest first, as varints: about 8 bytes per epoch. Immutable. Once
  * the lineage has been pruned, a last entry with epoch -1 encodes its {@link PrunedRange}. Entries inside that range are
- * <em>retained</em>: they are in the ancestry of its last epoch, although their children may be missing.
+ * <em>retained</em>: they are in the ancestry of its last epoch, although their children may be missing. Only releases
+ * 0.3.1 to 0.3.3, which also pruned while a replica was absent, have written such entries.
  */
 public final class EpochLineage {
     static final EpochLineage EMPTY = new EpochLineage(new byte[0]);
@@ -130,43 +131,6 @@ public final class EpochLineage {
                 .toList();
     }
 
-    /**
-     * Encodes the result of {@link #pruneEntries}, plus {@code retainedCount} ancestors of the newest epoch around each of
-     * {@code departureEpochs}. A replica's log can end some epochs before its departure, if those committed nothing, or after it.
-     */
-    public ByteBuffer encodeWithDepartures(
-            int keptCount, Collection<Integer> departureEpochs, int retainedCount, int lastForcedEpoch) {
-        List<LineageEntry> entries = decodeEntries();
-        SequencedSet<LineageEntry> ancestors =
-                new LinkedHashSet<>(listAncestry(entries.getFirst().epoch(), Integer.MAX_VALUE));
-        ancestors.addAll(listRetainedAncestors());
-        // The pruned range must end at an ancestor, and not at an epoch that never committed.
-        int boundaryIndex = IntStream.range(keptCount, Math.min(entries.size(), keptCount + retainedCount))
-                .filter(index -> ancestors.contains(entries.get(index)))
-                .findFirst()
-                .orElse(-1);
-        EpochLineage pruned = pruneEntries(Math.max(keptCount, boundaryIndex), lastForcedEpoch);
-        PrunedRange range = pruned.findPrunedRange();
-        List<LineageEntry> retainedEntries = range == null
-                        || boundaryIndex < 0
-                        || range.lastEpoch() != entries.get(boundaryIndex).epoch()
-                ? List.of()
-                : departureEpochs.stream()
-                        .flatMap(epoch -> streamAroundEpoch(ancestors.reversed(), epoch, retainedCount))
-                        .filter(entry -> range.containsEpoch(entry.epoch()))
-                        .toList();
-        return Objects.requireNonNullElse(pruned.encodeWithEntries(retainedEntries), ByteBuffer.wrap(pruned.bytes));
-    }
-
-    private static Stream<LineageEntry> streamAroundEpoch(
-            Collection<LineageEntry> oldestFirst, int epoch, int entryCount) {
-        long earlierCount =
-                oldestFirst.stream().filter(entry -> entry.epoch() <= epoch).count();
-        return oldestFirst.stream()
-                .skip(Math.max(0, earlierCount - entryCount / 2))
-                .limit(entryCount);
-    }
-
     /** Returns the newest {@code keptCount} entries and the pinned ones. The newest is at or above {@code lastForcedEpoch}. */
     EpochLineage pruneEntries(int keptCount, int lastForcedEpoch) {
         List<LineageEntry> entries = decodeEntries();
@@ -189,17 +153,11 @@ public final class EpochLineage {
     /** Returns the encoded union of this lineage and the {@code entries} outside its pruned range, or null if they add no epoch. */
     public @Nullable ByteBuffer encodeUnion(List<LineageEntry> entries) {
         PrunedRange range = findPrunedRange();
-        return encodeWithEntries(entries.stream()
-                .filter(entry -> range == null || !range.containsEpoch(entry.epoch()))
-                .toList());
-    }
-
-    private @Nullable ByteBuffer encodeWithEntries(List<LineageEntry> entries) {
         SortedMap<Integer, LineageEntry> entriesByEpoch = new TreeMap<>(Comparator.reverseOrder());
         decodeEntries().forEach(entry -> entriesByEpoch.put(entry.epoch(), entry));
         int knownCount = entriesByEpoch.size();
         entries.stream()
-                .filter(entry -> entry.epoch() >= 0)
+                .filter(entry -> entry.epoch() >= 0 && (range == null || !range.containsEpoch(entry.epoch())))
                 .forEach(entry -> entriesByEpoch.putIfAbsent(entry.epoch(), entry));
         return entriesByEpoch.size() == knownCount ? null : encodeEntries(entriesByEpoch.values());
     }

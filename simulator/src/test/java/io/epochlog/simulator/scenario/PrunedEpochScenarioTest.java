@@ -96,8 +96,9 @@ final class PrunedEpochScenarioTest {
         assertThat(client.fetchRecords(2, firstEpoch)).isEqualTo("OFFSET_OUT_OF_RANGE");
     }
 
-    @Test
-    void forcedLeaderOlderThanTheLineageDropsItsUncommittedTail() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedLeaderThatMissedManyEpochsDropsItsUncommittedTail(boolean hasOldDisk) throws IOException {
         startWithShortLineage();
         scenario.partitionNode(A, List.of(B, C));
         scenario.sendRecords(A, 4);
@@ -105,12 +106,12 @@ final class PrunedEpochScenarioTest {
         scenario.getNode(A).kill();
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.awaitLeader(2, B);
-        List<LogPosition> removedEnds = runEpochs(B, EPOCH_COUNT);
+        List<LogPosition> removedEnds = runEpochsWithoutFirstLeader(B, hasOldDisk);
 
         scenario.forceElection(3, A, B, C);
         scenario.recoverBrokers(B, C);
 
-        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
+        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total") > 0).isEqualTo(hasOldDisk);
         assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,7)");
         KafkaTestClient client = scenario.connectClient(A);
         assertThat(removedEnds)
@@ -119,8 +120,8 @@ final class PrunedEpochScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void forcedLeaderOlderThanTheLineageDropsWhatAnEarlierElectionRemoved(boolean isPrunedBefore) throws IOException {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void forcedLeaderThatMissedManyEpochsDropsWhatAnEarlierElectionRemoved(boolean isPrunedBefore, boolean hasOldDisk) throws IOException {
         startWithShortLineage();
         runEpochs(A, isPrunedBefore ? EPOCH_COUNT : 0);
         long offset = scenario.getHighWatermark(A);
@@ -128,7 +129,7 @@ final class PrunedEpochScenarioTest {
         runEpochs(A, 2);
         scenario.forceElection(2, C, A, B);
         scenario.startBrokers(B);
-        runEpochs(C, EPOCH_COUNT);
+        runEpochsWithoutFirstLeader(C, hasOldDisk);
 
         scenario.forceElection(3, A, B, C);
 
@@ -331,10 +332,30 @@ final class PrunedEpochScenarioTest {
 
     @ParameterizedTest
     @ValueSource(ints = {EPOCH_COUNT, 3 * EPOCH_COUNT})
-    void forcedLeaderOlderThanTheLineageKeepsItsCommittedRecords(int epochCount) {
+    void forcedLeaderThatMissedFarMoreEpochsThanTheLimitKeepsItsCommittedRecords(int epochCount) {
         startWithShortLineage();
         assertThat(forceReplicaAfterEpochs(epochCount)).isEqualTo(5);
-        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
+    }
+
+    /** The high watermark on the disk of C is below its last two records. */
+    @Test
+    void forcedLeaderThatFollowedOutsideTheIsrKeepsItsCommittedRecords() {
+        startWithShortLineage();
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> !scenario.listIsr().contains(C));
+        runEpochs(A, 1);
+        scenario.startBrokers(C);
+        scenario.waitUntil(() -> scenario.getLog(C).getLogEndOffset() == 4);
+        runEpochs(A, 10);
+        scenario.commitRecords(A, 2);
+        scenario.runForMs(20);
+        assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(16);
+        assertThat(scenario.listIsr()).doesNotContain(C);
+        scenario.getNode(C).losePower();
+        runEpochs(A, EPOCH_COUNT);
+        scenario.forceElection(2, C, A, B);
+
+        assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(16);
     }
 
     @Test
@@ -355,7 +376,7 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
-    void departureEpochSurvivesRestartsOfTheControllers() {
+    void lineageOfAnAbsentReplicaSurvivesRestartsOfTheControllers() {
         runEpochsWithoutFourthReplica();
         scenario.commitRecords(A, 2);
         scenario.getNode(C).losePower();
@@ -412,7 +433,7 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
-    void electedLeaderOlderThanTheLineageKeepsRecordsAboveItsHighWatermark() {
+    void electedLeaderThatMissedManyEpochsKeepsRecordsAboveItsHighWatermark() {
         startWithShortLineage();
         scenario.commitRecords(A, 2);
         scenario.getNode(B).losePower();
@@ -428,7 +449,7 @@ final class PrunedEpochScenarioTest {
         scenario.getNode(B).getDisk().wipe();
         scenario.recoverBrokers(A, B, C);
 
-        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isPositive();
+        assertThat(scenario.cluster.getCount("pruned_epoch_lookups_total")).isZero();
         assertThat(scenario.connectClient(scenario.getLeaderId()).fetchRecords(3, -1))
                 .startsWith("offsets=[3, 4");
     }
@@ -536,7 +557,7 @@ final class PrunedEpochScenarioTest {
         scenario.startBrokers(A);
     }
 
-    /** Replaces the cluster by one whose lineage keeps only 64 epochs while a replica is absent. */
+    /** Replaces the cluster by one whose lineage keeps only 4 epochs while all replicas are in sync. */
     private void startWithShortLineage() {
         startCluster(
                 5,
@@ -562,6 +583,19 @@ final class PrunedEpochScenarioTest {
         runEpochs(A, epochCount);
         scenario.forceElection(2, C, A, B);
         return scenario.getLog(C).getLogEndOffset();
+    }
+
+    /** Requires that A is down. With {@code hasOldDisk} it follows the epochs, so the lineage is pruned, and then gets its earlier disk. */
+    private List<LogPosition> runEpochsWithoutFirstLeader(int leaderId, boolean hasOldDisk) {
+        if (!hasOldDisk) {
+            return runEpochs(leaderId, EPOCH_COUNT);
+        }
+        SimulatedDisk.Snapshot oldDisk = scenario.getNode(A).getDisk().captureSnapshot();
+        scenario.recoverBrokers(A);
+        List<LogPosition> epochEnds = runEpochs(leaderId, EPOCH_COUNT);
+        scenario.getNode(A).kill();
+        scenario.getNode(A).getDisk().restoreSnapshot(oldDisk);
+        return epochEnds;
     }
 
     /** Commits one record in each of {@code epochCount} new epochs, and returns their ends. */
