@@ -7,7 +7,7 @@
 **Cause.** Ages followed the median of the wall clocks alone.
 
 **Fix.** A broker expires by the lowest offset that the median has had from its monotonic clock within `retention.ms`. That first fix
-forgot the jump in a restart, so the broker now stores it (`ClockJumpFile`).
+forgot the jump in a restart, so 0.3.3 stored it. [0.4.0](retention-time.md) expires nothing by the wall clocks instead.
 
 **Test.** `RetentionHazardsTest.jumpOfAllClocksDeletesNothingEarly`, `jumpOfAllClocksBeforeARestartDeletesNothingEarly`.
 

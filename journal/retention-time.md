@@ -22,11 +22,12 @@ Later checkpoints wait for a stable barrier by argument alone: 500,000 schedules
 | Question | Chosen | Rejected |
 |---|---|---|
 | Distributing the time | In heartbeat answers; a controller-only entry every 5 s; three image changes per 10 minutes for recoveries | An image record each second, which every broker would sync |
-| An upgraded cluster before finalization | The wall clock rules of 0.3.3, with committed expiries | No expiry by time: at 50 MB/s a broker gains 4.3 TB a day. Observed ages alone: the same for 30 days of retention |
+| An upgraded cluster before finalization | Observed ages alone. At 50 MB/s and a long retention, a broker gains 4.3 TB a day until the finalization | The wall clock rules of 0.3.3, which were built first: a jump while a broker was down expired records early. Storing the time of each shutdown: an emptied broker has none |
+| The stamps from before the finalization | They count: the operator declares that the clocks are right | Ages from the finalization: every upgraded cluster would hold up to twice its retention |
 | The first time | The lowest of the brokers' medians, less the jumps that they remember | The controller's clock: one wrong clock expires records early (seed 15) |
 | Barriers | None for expiries. The leader syncs its own image before it applies one | One each: the metadata would never be stable |
 
-So `ClockJump`, `ClockJumpFile` and provisional stamps stay, for feature versions below 4 only. `ObservedAges` stays for logs whose last stamp is provisional
+`ClockJumpFile` is deleted. Provisional stamps and the jumps in memory stay, for the first time only. `ObservedAges` also stays for logs whose last stamp is provisional
 or in the future, because stamps never decrease. `isLogStartCommitted` stays for successors of older leaders. The follower-first expiry is deleted.
 
 At first the leader applied an expiry at once. After a power loss and `cluster recover`, the earliest offset fell from 10 to 0

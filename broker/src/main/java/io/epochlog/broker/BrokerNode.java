@@ -58,9 +58,6 @@ public final class BrokerNode {
                 new AssignedRepairPeers(runtime, node.controller, node.replicas, store, store.getRepairSource());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
         EventLoop diskLoop = runtime.threads().startLoop("lineages");
-        ClockJumpFile clockJumpFile = new ClockJumpFile(runtime, diskLoop);
-        clockJumpFile.attachReplicas(node.replicas);
-        node.controller.addMetadataListener(clockJumpFile::applyUpdate);
         ObservedLineages observedLineages = new ObservedLineages(runtime, diskLoop);
         node.controller.addMetadataListener(observedLineages::applyUpdate);
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);

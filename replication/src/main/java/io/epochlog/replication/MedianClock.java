@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * R11: the time against which a leader validates timestamps. Below feature version 4 it also stamps and expires records
- * (see {@link RetentionClock}), which alone needs provisional stamps and stored jumps. It is the median of the wall clocks of this broker's host
+ * R11: the time against which a leader validates timestamps. Below feature version 4 it also stamps records, and the
+ * retention time begins at it (see {@link RetentionClock}), which alone needs provisional stamps and jumps. It is the median of the wall clocks of this broker's host
  * and of the hosts that it replicates with, so that one wrong clock neither deletes records early nor keeps them. Of
  * an even number of clocks it stamps by the higher middle one and expires by the lower, so that doubt only keeps
  * records longer. Brokers on one host share a clock, and count once. Confined to the state thread.
@@ -38,15 +38,7 @@ final class MedianClock {
     /** Otherwise the wrong clock of a peer that has stopped would later form a majority with another wrong clock. */
     private static final long SAMPLE_EXPIRY_MS = 2_000;
 
-    /** Smaller changes of the median, as from delayed readings, cause no write. */
-    private static final long MIN_STORED_JUMP_MS = 5_000;
-
     private static final long MAX_PRECISE_WIDTH_MS = 60_000;
-    private static final int MAX_STORED_JUMP_COUNT = 1_024;
-
-    /** A smaller remainder of a corrected jump counts as the duration of the restart. */
-    private static final long MIN_REMAINING_JUMP_MS = 60_000;
-
     private final EventLoop loop;
     private final int localBrokerId;
     private final Supplier<MetadataImage> imageSource;
@@ -58,9 +50,6 @@ final class MedianClock {
     private long lastPeerContactMs = Long.MIN_VALUE / 2;
 
     private long lastSameHostContactMs = Long.MIN_VALUE / 2;
-    private List<ClockJump> unappliedJumps = List.of();
-    private Consumer<List<ClockJump>> jumpListener = _ -> {};
-    private long storedOffsetMs = Long.MIN_VALUE / 2;
     private boolean ready;
     private ClockOffset median;
     private ClockOffset localOffset;
@@ -132,11 +121,6 @@ final class MedianClock {
         return minimum == null ? expiryTimeMs : Math.min(expiryTimeMs, nowMs + minimum.getValue());
     }
 
-    void restoreJumps(List<ClockJump> storedJumps, Consumer<List<ClockJump>> listener) {
-        unappliedJumps = storedJumps;
-        jumpListener = listener;
-    }
-
     /** Returns the live brokers of other hosts if this broker has lately heard only its own host, and otherwise none. */
     List<BrokerIncarnation> listMissingClocks() {
         if (lastSameHostContactMs - lastPeerContactMs <= SAMPLE_EXPIRY_MS) {
@@ -186,13 +170,7 @@ final class MedianClock {
                 offsetsByHost.values().stream().map(MedianClock::computeMedian).toList());
         if (findExpiryTimeMs().isPresent()
                 && !imageSource.get().getRetentionCheckpoint().inUse()) {
-            long offsetMs = roundUpMs(median.upperMs()) - STAMP_RESOLUTION_MS;
-            applyStoredJumps(offsetMs);
-            recordOffset(loop.getMonotonicMs(), offsetMs);
-            if (Math.abs(offsetMs - storedOffsetMs) >= MIN_STORED_JUMP_MS) {
-                storedOffsetMs = offsetMs;
-                jumpListener.accept(listJumps(offsetMs));
-            }
+            recordOffset(loop.getMonotonicMs(), roundUpMs(median.upperMs()) - STAMP_RESOLUTION_MS);
         }
     }
 
@@ -201,30 +179,6 @@ final class MedianClock {
             minOffsetsByTime.pollLastEntry();
         }
         minOffsetsByTime.putIfAbsent(monotonicMs, offsetMs);
-    }
-
-    /** A stored jump whose time is {@code aheadMs} in the future was corrected by at least that while this broker was down. */
-    private void applyStoredJumps(long offsetMs) {
-        long nowMs = loop.getMonotonicMs();
-        for (ClockJump jump : unappliedJumps) {
-            long aheadMs = jump.timeMs() - offsetMs - nowMs;
-            if (aheadMs < 0) {
-                recordOffset(jump.timeMs() - offsetMs, offsetMs - jump.distanceMs());
-            } else if (jump.distanceMs() - aheadMs >= MIN_REMAINING_JUMP_MS) {
-                recordOffset(nowMs, offsetMs - (jump.distanceMs() - aheadMs));
-            }
-        }
-        unappliedJumps = List.of();
-    }
-
-    /** Returns the newest jumps, in ascending order of time. */
-    private List<ClockJump> listJumps(long offsetMs) {
-        return minOffsetsByTime.descendingMap().entrySet().stream()
-                .map(entry -> new ClockJump(entry.getKey() + offsetMs, offsetMs - entry.getValue()))
-                .filter(jump -> jump.distanceMs() >= MIN_STORED_JUMP_MS)
-                .limit(MAX_STORED_JUMP_COUNT)
-                .toList()
-                .reversed();
     }
 
     /** A peer on this host shares its clock. It confirms that clock only if the cluster has no other. */

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * R11: lower bounds of the ages of one leader's records, from the times at which it saw them in its log. They expire the records
- * whose stamps are provisional or too late: those from wrong wall clocks below feature version 4, and all after them in that log.
+ * R11: lower bounds of the ages of one leader's records, from the times at which it saw them in its log. They expire all records
+ * until the retention time is in use, and afterwards those of a log whose stamps from the wall clocks are provisional or too late.
  * Confined to the state thread.
  */
 final class ObservedAges {

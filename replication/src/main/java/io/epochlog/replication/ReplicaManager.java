@@ -114,11 +114,6 @@ public final class ReplicaManager implements LocalReplicas {
         return plannedLosses;
     }
 
-    /** Call before the first incarnation. {@code listener} receives the jumps that replace {@code storedJumps}. */
-    public void restoreClockJumps(List<ClockJump> storedJumps, Consumer<List<ClockJump>> listener) {
-        medianClock.restoreJumps(storedJumps, listener);
-    }
-
     /** Starts to serve. The image holds the registration of {@code identity}, and the store has recorded it. */
     public void beginIncarnation(BrokerIncarnation identity) {
         plannedLosses.recordRegistration(identity);

@@ -61,12 +61,15 @@ final class RetentionClock {
         }
     }
 
-    private boolean usesRetentionTime() {
-        return controller.getImage().getRetentionCheckpoint().inUse();
+    /**
+     * Returns whether stamps prove ages. By the wall clocks, a jump while a broker is down equals an outage. The finalization is the
+     * operator's declaration that they are right, so the stamps from before it count afterwards.
+     */
+    boolean areStampsTrusted() {
+        return usesRetentionTime();
     }
 
-    /** Returns the highest stamp that has the age {@code ageMs} at {@code expiryTimeMs}. */
-    long computeMaxStampMs(long expiryTimeMs, long ageMs) {
-        return (usesRetentionTime() ? expiryTimeMs : wallClock.subtractRecentJumpsMs(expiryTimeMs, ageMs)) - ageMs;
+    private boolean usesRetentionTime() {
+        return controller.getImage().getRetentionCheckpoint().inUse();
     }
 }

@@ -123,6 +123,7 @@ final class RetentionTask {
 
     private List<Expiry> listDueExpiries() {
         OptionalLong timeMs = context.retentionClock().findExpiryTimeMs();
+        OptionalLong stampTimeMs = context.retentionClock().areStampsTrusted() ? timeMs : OptionalLong.empty();
         boolean releaseAllowed = context.getLoop().getMonotonicMs() >= nextReleaseMs;
         List<Expiry> expiries = new ArrayList<>();
         leaders.forEach((leader, observedAges) -> {
@@ -130,7 +131,7 @@ final class RetentionTask {
             if (leader.isEpochCommitted()
                     && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
                 long offset = Math.max(
-                        findDueOffset(leader.getLog(), timeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
+                        findDueOffset(leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
                 if (offset > leader.getLog().getLogStartOffset()) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
@@ -150,21 +151,22 @@ final class RetentionTask {
         return overdueOffset > leader.getLog().getLogStartOffset() || leader.hasFullFollower();
     }
 
-    private long findDueOffset(PartitionLog log, OptionalLong timeMs, long retentionMs, long retentionBytes) {
+    private static long findDueOffset(PartitionLog log, OptionalLong timeMs, long retentionMs, long retentionBytes) {
         long offset = log.findRetentionOffset(0, -1, retentionBytes);
         return timeMs.isEmpty() || retentionMs < 0
                 ? offset
                 : Math.max(
                         offset,
                         findConfirmedEndOffset(
-                                log, context.retentionClock().computeMaxStampMs(timeMs.getAsLong(), retentionMs)));
+                                log, timeMs.getAsLong() - retentionMs));
     }
 
-    /** Returns 0 unless the log's last stamp is provisional or in the future. */
+    /** Returns 0 unless the log's last stamp is untrusted, provisional or in the future. */
     private long findObservedOffset(Leader leader, ObservedAges observedAges, OptionalLong timeMs) {
         PartitionLog log = leader.getLog();
         long lastStampMs = log.findLastAppendTimeMs(Long.MAX_VALUE);
-        boolean stampUsable = !MedianClock.isProvisional(lastStampMs)
+        boolean stampUsable = context.retentionClock().areStampsTrusted()
+                && !MedianClock.isProvisional(lastStampMs)
                 && lastStampMs - context.retentionClock().getUpperBoundMs() < MIN_STAMP_ERROR_MS;
         if (stampUsable || timeMs.isEmpty() || leader.getConfig().getRetentionMs() < 0) {
             return 0;

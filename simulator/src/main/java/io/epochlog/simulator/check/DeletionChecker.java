@@ -33,6 +33,7 @@ public final class DeletionChecker {
     private final Map<PartitionId, ObservedLog> logs = new HashMap<>();
     private final Set<Integer> brokerIdsWithWrongClock = new HashSet<>();
     private long metadataIndex = -1;
+    private boolean retentionTimeUsed;
 
     DeletionChecker(LongSupplier trueTimeMs) {
         this.trueTimeMs = trueTimeMs;
@@ -44,7 +45,7 @@ public final class DeletionChecker {
         observed.requestedOffset = Math.max(observed.requestedOffset, offset);
     }
 
-    /** Before the retention time begins, R11 tolerates one wrong clock. Ages are not checked in a run that had more by then. */
+    /** The retention time begins by the wall clocks, of which one may be wrong. After more, ages are checked only until it is in use. */
     public void recordWrongClock(int brokerId) {
         brokerIdsWithWrongClock.add(brokerId);
     }
@@ -54,6 +55,7 @@ public final class DeletionChecker {
             return;
         }
         metadataIndex = image.getIndex();
+        retentionTimeUsed |= image.getRetentionCheckpoint().inUse();
         for (Topic topic : image.getTopics()) {
             if (!topic.isInternal()) {
                 Map<TopicConfig, Long> endTimes = settingsEndTimes.computeIfAbsent(topic.id(), _ -> new HashMap<>());
@@ -124,7 +126,7 @@ public final class DeletionChecker {
         if (ageMs < 0) {
             return false;
         }
-        if (config.getRetentionMs() >= 0 && (ageMs >= config.getRetentionMs() || brokerIdsWithWrongClock.size() > 1)) {
+        if (config.getRetentionMs() >= 0 && (ageMs >= config.getRetentionMs() || (retentionTimeUsed && brokerIdsWithWrongClock.size() > 1))) {
             return true;
         }
         long laterBytes = observed.committedEndsByEpoch.entrySet().stream()

@@ -81,10 +81,8 @@ enum Mutation {
                                     MethodTypeDesc.of(ConstantDescs.CD_long)))),
     R11_AGE_BY_OWN_CLOCK(
             "deleted the records below",
-            Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2()),
-            Patch.replaceCall(
-                    "replication.MedianClock#subtractRecentJumpsMs -> ceilingEntry",
-                    (code, _) -> code.pop2().aconst_null())),
+            Patch.overrideResult("replication.RetentionClock#areStampsTrusted -> usesRetentionTime", true),
+            Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
     R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK(
             "reuses an offset",
             Patch.renameCall("replication.ReplicaSet#reportDeletedEnd -> getLogEndOffset", "getHighWatermark")),

@@ -68,7 +68,7 @@ final class ExpiryPacingTest extends RetentionTestBase {
         assertAllExpireWithinMs(1_100);
     }
 
-    /** Below feature version 4, a jump of the clocks while the brokers are down counts as elapsed time. */
+    /** At the finalization, a jump of the clocks while the brokers were down counts as elapsed time. */
     private void awaitFirstExpiryOfDayOldRecords() {
         setRetention(A, DAY_MS);
         commitBatches();

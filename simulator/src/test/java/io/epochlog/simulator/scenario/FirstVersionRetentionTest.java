@@ -6,11 +6,9 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** R11 at feature version 1, which stores no clock jumps. */
+/** R11 at feature version 1. */
 final class FirstVersionRetentionTest extends RetentionTestBase {
     FirstVersionRetentionTest() {
         super(FeatureVersion.V1);
@@ -18,7 +16,7 @@ final class FirstVersionRetentionTest extends RetentionTestBase {
 
     /** Release 0.1.0 refuses a data directory that contains {@code metadata/}. */
     @Test
-    void jumpIsStoredOnlyFromFeatureVersionTwo() {
+    void jumpWritesNoFileAndChangesNoAgeAtTheFinalization() {
         jumpClocksAtFeatureVersionOne();
         assertThat(scenario.getNode(A).getDisk().listFiles("metadata")).isEmpty();
 
@@ -31,16 +29,12 @@ final class FirstVersionRetentionTest extends RetentionTestBase {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void jumpBeforeARestartAtFeatureVersionOneDeletesNothingEarly() {
-        List<Long> logStarts = Scenario.runSetUp(() -> {
-            jumpClocksAtFeatureVersionOne();
-            List.of(A, B, C).forEach(scenario.checker.getDeletionChecker()::recordWrongClock);
-            restartAllBrokers(0);
-            scenario.runForMs(5_000);
-            return listLogStarts(A, B, C);
-        });
-        assertThat(logStarts).containsOnly(0L);
+        jumpClocksAtFeatureVersionOne();
+        restartAllBrokers(0);
+        scenario.runForMs(5_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
     }
 
     private void jumpClocksAtFeatureVersionOne() {

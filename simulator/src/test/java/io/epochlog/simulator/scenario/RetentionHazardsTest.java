@@ -131,7 +131,8 @@ final class RetentionHazardsTest extends RetentionTestBase {
 
         scenario.runForMs(2 * RETENTION_MS);
         assertThat(listLogStarts(A, B, C)).containsOnly(0L);
-        scenario.runForMs(RETENTION_MS);
+        // Below feature version 4, the age counts from the last election, and is checked once a second.
+        scenario.runForMs(RETENTION_MS + (featureVersion < FeatureVersion.V4 ? 2_000 : 0));
         assertThat(listLogStarts(A, B, C)).containsOnly(10L);
     }
 
@@ -143,6 +144,7 @@ final class RetentionHazardsTest extends RetentionTestBase {
         scenario.runForMs(RETENTION_MS / 2);
 
         restartAllBrokers(-DAY_MS);
+        finalizeUpgrade();
 
         scenario.runForMs(RETENTION_MS / 2 + 2_000);
         assertThat(listLogStarts(A, B, C)).containsOnly(10L);

@@ -28,6 +28,8 @@ final class RetentionUpgradeTest extends RetentionTestBase {
         scenario.runForMs(RETENTION_MS + 1_000);
         Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID)).requestNextEpoch();
         scenario.runForMs(500);
+        finalizeUpgrade();
+        scenario.waitUntil(this::usesRetentionTime);
 
         setRetention(A, RETENTION_MS);
         scenario.runForMs(2_000);
@@ -80,6 +82,33 @@ final class RetentionUpgradeTest extends RetentionTestBase {
         scenario.runForMs(5_000);
 
         assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+    }
+
+    @Test
+    void jumpOfAllClocksDuringARestartBeforeTheFinalizationDeletesNothingEarly() {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        restartAllBrokers(DAY_MS);
+
+        scenario.runForMs(RETENTION_MS - 5_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+        scenario.runForMs(7_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    @Test
+    void finalizationExpiresWhatWaitedBecauseOfAnElection() {
+        setRetention(A, RETENTION_MS);
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(RETENTION_MS - 1_000);
+        restartAllBrokers(0);
+        scenario.runForMs(5_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(0L);
+
+        finalizeUpgrade();
+        scenario.waitUntil(this::usesRetentionTime);
+        scenario.runForMs(2_000);
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
     }
 
     @Test
