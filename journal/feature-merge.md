@@ -50,6 +50,20 @@ A model that made none of the changes read every hunk that removes a line from a
 | `ClusterFixture` reports no crashed node for a skipped test | As strict for every test that runs |
 | All others | Moved code and new arguments |
 
+## Second review of storage and replication
+
+The first review had not read `LogFlush`, the WAL, the manifest or `storage/transaction`, and only parts of `replication`. A model that made none of the
+resolutions read all of those in `replication`, `wal`, `LogFlush`, `CheckpointJob`, `LogState`, `LogRewriter`, `LogImage` and `SegmentAppender`. It also read the current
+`storage/transaction`, the manifest's writer and state, and the paths of repair, truncation and replay. It did not read `storage/producer` except `BatchMatcher`, or the segment readers.
+
+| Finding | Test |
+|---|---|
+| **Lost batches.** Main let a flush replace an unwritable segment, and the branch shared one write among logs. The merge repeated the logs singly after a media error, but a later log's flush caught that error first. The checkpoint then named chunks that were never written, and released their WAL. A failed shared write now fails every later call | `BatchedFlushTest.unwritableSegmentLosesNoChunkOfAnyLog` |
+| Replay trusted a prefix copy that the manifest lacked; a WAL salvage misjudged compacted batches; compaction hid an earlier sequence gap | [Retries of compacted batches](compacted-retries.md) |
+
+No resolution in `replication` lost a fix of either parent: what it removed belongs to the dropped parts, or main had another rule for it. No fault was found in how
+the transaction table follows truncations, repairs and snapshots.
+
 ## Documentation
 
 A three-way merge of the 17 pages left 35 conflicts. The clean hunks were the larger risk: they described all four dropped parts as present.

@@ -56,6 +56,21 @@ class BatchedFlushTest {
         assertThat(failedCheckpointCount).isGreaterThan(10);
     }
 
+    /** The shared write can fail inside the flush of any later log. */
+    @Test
+    void unwritableSegmentLosesNoChunkOfAnyLog() {
+        int segmentCount = prepareSecondCheckpoint(0).listFiles(".segment").size();
+        assertThat(segmentCount).isGreaterThanOrEqualTo(LOG_COUNT);
+        for (int index = 0; index < segmentCount; index++) {
+            StoreFixture fixture = prepareSecondCheckpoint(0);
+            fixture.disk.failWrites(fixture.listFiles(".segment").get(index));
+
+            fixture.evictCache();
+
+            checkLogs(fixture);
+        }
+    }
+
     @Test
     void powerLossAtAnyOperationLosesNoBatch() {
         int operationCount = 0;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the chunks of several segments in one buffer, and writes them with one call of {@link Disk#writeFiles}. Nothing
@@ -23,6 +24,8 @@ public final class ChunkWriteBatch {
     private final boolean spansSegments;
     private final List<PendingWrite> pendingWrites = new ArrayList<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
+    /** A failure that may have discarded the chunks of segments whose flush has returned. Every later call throws it. */
+    private @Nullable IOException sharedFailure;
 
     /** Consecutive chunks of one file. */
     private static final class PendingWrite {
@@ -56,7 +59,7 @@ public final class ChunkWriteBatch {
 
     /** Returns the memory of the chunk at {@code filePosition} of {@code path}. The caller fills it before its next call. */
     ByteBuffer reserveChunk(String path, long filePosition, int sizeBytes) throws IOException {
-        if (sizeBytes > buffer.remaining() || pendingWrites.size() == MAX_WRITE_COUNT) {
+        if (sharedFailure != null || sizeBytes > buffer.remaining() || pendingWrites.size() == MAX_WRITE_COUNT) {
             submitWrites();
             buffer = memory.reserveBytes(Math.max(sizeBytes, context.settings().cacheBlockBytes()));
         }
@@ -85,6 +88,9 @@ public final class ChunkWriteBatch {
 
     /** Writes the reserved chunks. After a failure any of them may be unwritten, and all are discarded. */
     public void submitWrites() throws IOException {
+        if (sharedFailure != null) {
+            throw sharedFailure;
+        }
         List<FileWrite> writes = new ArrayList<>(pendingWrites.size());
         boolean succeeded = false;
         try {
@@ -96,6 +102,9 @@ public final class ChunkWriteBatch {
             }
             context.disk().writeFiles(writes);
             succeeded = true;
+        } catch (IOException e) {
+            sharedFailure = spansSegments ? e : null;
+            throw e;
         } finally {
             for (int index = 0; index < writes.size(); index++) {
                 context.activeFiles()
