@@ -172,6 +172,7 @@ public record ClusterHealth(
         return "%s: %d live brokers, %d partitions".formatted(status.getName(), liveBrokers.size(), partitionCount)
                 + formatProblem("missing brokers", missingBrokers)
                 + formatProblem("brokers with a full disk", diskFullBrokers)
+                + (diskFullBrokers.isEmpty() ? "" : " (add space, set retention.bytes, or finalize a pending upgrade)")
                 + formatProblem("partitions without a leader", offlinePartitions)
                 + formatProblem("partitions that refuse writes", readOnlyPartitions)
                 + formatProblem("under-replicated partitions", underReplicatedPartitions);

@@ -33,7 +33,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
 
     private final LeaderSet leaderSet;
     private final ReplicationContext context;
-    private final long electionTimeMs;
     private final PartitionLog log;
     private final int epoch;
     private final long epochStartOffset;
@@ -66,7 +65,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
         this.leaderSet = leaderSet;
         this.log = log;
         context = leaderSet.getContext();
-        electionTimeMs = context.getLoop().getMonotonicMs();
         epoch = state.epoch();
         epochStartOffset = log.getLogEndOffset();
         isr = new InSyncSet(context, log, state);
@@ -231,10 +229,6 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
     @Override
     public OffsetGaps getGaps() {
         return gaps;
-    }
-
-    long getElectionTimeMs() {
-        return electionTimeMs;
     }
 
     /** Each replica applies a compaction of the offsets log at its own time. As in Kafka, none moves the earliest offset. */

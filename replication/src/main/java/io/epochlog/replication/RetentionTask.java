@@ -131,7 +131,8 @@ final class RetentionTask {
             if (leader.isEpochCommitted()
                     && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
                 long offset = Math.max(
-                        findDueOffset(leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
+                        findDueOffset(
+                                leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
                 if (offset > leader.getLog().getLogStartOffset()) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
@@ -155,10 +156,7 @@ final class RetentionTask {
         long offset = log.findRetentionOffset(0, -1, retentionBytes);
         return timeMs.isEmpty() || retentionMs < 0
                 ? offset
-                : Math.max(
-                        offset,
-                        findConfirmedEndOffset(
-                                log, timeMs.getAsLong() - retentionMs));
+                : Math.max(offset, findConfirmedEndOffset(log, timeMs.getAsLong() - retentionMs));
     }
 
     /** Returns 0 unless the log's last stamp is untrusted, provisional or in the future. */

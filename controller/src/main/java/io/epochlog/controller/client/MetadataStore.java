@@ -176,7 +176,9 @@ final class MetadataStore {
     }
 
     private void flushIfAwaited() {
-        if (!pendingCallbacks.isEmpty() || !attemptCallbacks.isEmpty() || getImage().getHistory().lastBarrier() > persistedBarrier) {
+        if (!pendingCallbacks.isEmpty()
+                || !attemptCallbacks.isEmpty()
+                || getImage().getHistory().lastBarrier() > persistedBarrier) {
             flushChanges();
         }
     }

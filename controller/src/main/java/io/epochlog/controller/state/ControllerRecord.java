@@ -8,7 +8,6 @@ import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 

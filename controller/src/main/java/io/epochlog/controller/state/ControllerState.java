@@ -12,7 +12,6 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

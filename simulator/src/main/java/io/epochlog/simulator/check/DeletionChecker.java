@@ -126,7 +126,8 @@ public final class DeletionChecker {
         if (ageMs < 0) {
             return false;
         }
-        if (config.getRetentionMs() >= 0 && (ageMs >= config.getRetentionMs() || (retentionTimeUsed && brokerIdsWithWrongClock.size() > 1))) {
+        if (config.getRetentionMs() >= 0
+                && (ageMs >= config.getRetentionMs() || (retentionTimeUsed && brokerIdsWithWrongClock.size() > 1))) {
             return true;
         }
         long laterBytes = observed.committedEndsByEpoch.entrySet().stream()

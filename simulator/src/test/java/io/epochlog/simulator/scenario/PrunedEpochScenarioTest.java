@@ -121,7 +121,8 @@ final class PrunedEpochScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void forcedLeaderThatMissedManyEpochsDropsWhatAnEarlierElectionRemoved(boolean isPrunedBefore, boolean hasOldDisk) throws IOException {
+    void forcedLeaderThatMissedManyEpochsDropsWhatAnEarlierElectionRemoved(boolean isPrunedBefore, boolean hasOldDisk)
+            throws IOException {
         startWithShortLineage();
         runEpochs(A, isPrunedBefore ? EPOCH_COUNT : 0);
         long offset = scenario.getHighWatermark(A);

@@ -91,7 +91,8 @@ public final class WalFrameSalvage implements WalFrames.EntryHandler {
         CRC32C checksum = new CRC32C();
         checksum.update(payload.slice(0, header.payloadBytes()));
         boolean located = (int) checksum.getValue() == payload.getInt(header.payloadBytes())
-                && batches.entrySet().stream().allMatch(batch -> hasIntactOffsetCount(batch.getKey(), batch.getValue()));
+                && batches.entrySet().stream()
+                        .allMatch(batch -> hasIntactOffsetCount(batch.getKey(), batch.getValue()));
         return located ? List.copyOf(batches.keySet()) : null;
     }
 
