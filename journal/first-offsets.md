@@ -4,8 +4,8 @@
 topic ID nor an epoch. Release 0.3.3 guessed from generations, owned partitions and earlier commits which commits to refuse, in six classes, and
 still had four known losses. A default KafkaJS member was a fifth: it rejoins before it commits, finds no offset, and starts at the end.
 
-**Decision.** The successor begins with an offset gap, so every old position is before its first record (`FirstOffsets`). Commits are raised to the
-first offset, and a group with members at the deletion gets the first offsets (`SuccessorOffsets`).
+**Decision.** The successor begins with an offset gap, so every old position is before its first record (`FirstOffsets`). Commits resolve to the
+earliest record, and a group with members at the deletion gets the first offsets (`SuccessorOffsets`).
 
 Of 22 Java, librdkafka, kafka-python and KafkaJS consumers, this many missed records:
 
@@ -47,6 +47,18 @@ Such a cluster creates topics only after the finalization:
 | An offset that grows with the first epoch | Gigabytes of gap batches after a recovery, which raises that epoch by 2^24 |
 | Refuse the creation | Chosen. Deletions are refused then too |
 
+## Deleted records of the successor
+
+A position in the deleted topic first stood for the first offset. Once retention or DeleteRecords had passed that, `latest` skipped the remaining records.
+
+| Option | Result |
+|---|---|
+| Raise a commit to the log start when it is stored | Misses a later deletion, and a consumer that fetches without a commit |
+| Resolve every position up to the first offset to the log start | The first offset equalled the deleted topic's end. A consumer of the new topic with `auto.offset.reset=none` would lose its error |
+| Start one offset higher, store positions unchanged, and resolve those below the first offset in each Fetch and OffsetFetch | Chosen. The broker trims the batch at the log start, because the client drops only records below its own position |
+
+Cost: a consumer of the deleted topic gets no error for successor records that expired before it returned, even with `auto.offset.reset=none`.
+
 ## Markers
 
 | Option | Result |
@@ -58,8 +70,7 @@ Such a cluster creates topics only after the finalization:
 
 `experiments/deletion-markers` models the chosen rule. It was written after the code; 1,000,000 schedules pass, and four weakened variants fail.
 
-**Costs.** Kafka's `testSendWithRecreatedTopic` would fail. A position without an epoch gets no error. A position or first offset that retention or
-DeleteRecords has passed in the successor is out of range, as in any topic; 0.3.3 replaced a refused one by the DeleteRecords offset.
+**Costs.** Kafka's `testSendWithRecreatedTopic` would fail. A position without an epoch gets no error.
 
 **Also tried.** The simulator's actors ran once on a topic with an initial gap, with adapted checks. Two seeds failed, and passed once transaction
 markers no longer took the broker's jumped clock; then 301 of 301 passed.

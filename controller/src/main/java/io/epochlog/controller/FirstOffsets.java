@@ -23,8 +23,8 @@ import java.util.UUID;
 import java.util.function.LongSupplier;
 
 /**
- * R12: a topic name never reuses an offset. A deletion commits an upper bound of the topic's offsets, and lowers it to the
- * highest log end once an ISR member of each partition has reported. Confined to the state thread, for one activation.
+ * R12: a topic name never reuses an offset. A deletion commits an upper bound of the topic's offsets, and lowers it to one above
+ * the highest log end once an ISR member of each partition has reported. Confined to the state thread, for one activation.
  */
 final class FirstOffsets {
     static final int MAX_NAME_COUNT = 100_000;
@@ -139,8 +139,9 @@ final class FirstOffsets {
 
     private void lowerBoundIfReported(WriteBatch batch, Deletion deletion) {
         if (deletion.unreportedIsrs.isEmpty()) {
-            batch.changeImage(
-                    new PutDeletedName(deletion.bound.topicName(), deletion.endOffset, deletion.bound.deletionIndex()));
+            // The log end is a position in the deleted topic, and must differ from every position in its successor.
+            batch.changeImage(new PutDeletedName(
+                    deletion.bound.topicName(), deletion.endOffset + 1, deletion.bound.deletionIndex()));
             finishDeletion(deletion);
         }
     }

@@ -29,12 +29,12 @@ class FirstOffsetsTest {
     private TestCluster cluster = new TestCluster(4);
 
     @Test
-    void startsRecreatedTopicAtHighestReportedEnd() {
+    void startsRecreatedTopicAboveHighestReportedEnd() {
         UUID topicId = createAndDeleteTopic();
         reportEnd(1, topicId, 0, 70);
         cluster.simulation.scheduleMs(500, () -> reportEnd(2, topicId, 1, 30));
 
-        assertThat(createTopic("events")).containsExactly(70L, 70L);
+        assertThat(createTopic("events")).containsExactly(71L, 71L);
         assertThat(createTopic("other")).containsExactly(0L, 0L);
     }
 
@@ -70,7 +70,7 @@ class FirstOffsetsTest {
         UUID topicId = cluster.getImage().findTopic("events").id();
         cluster.sendRequest(new ControllerRequest.AddPartitions(topicId, 2, 3, List.of(), false));
 
-        assertThat(listFirstOffsets("events")).containsExactly(70L, 70L, 70L);
+        assertThat(listFirstOffsets("events")).containsExactly(72L, 72L, 72L);
     }
 
     @ParameterizedTest

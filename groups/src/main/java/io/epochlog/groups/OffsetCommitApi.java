@@ -144,24 +144,19 @@ final class OffsetCommitApi {
     }
 
     /**
-     * R12: a position in a deleted topic equals its successor's first offset, and tools compute the lag by subtraction. A consumer
-     * that resumed with a deleted topic's epoch would be sent back to the first offset. After a DeleteRecords the log start offset
-     * is stored, because the first offset is out of range, and {@code auto.offset.reset=latest} would skip the remaining records.
+     * R12: a consumer that resumed with a deleted topic's epoch would be sent back to the first offset. A position in a deleted
+     * topic is stored unchanged, for {@link TopicCatalog#resolveOffset}.
      */
-    private static void translatePredecessorPositions(TopicCatalog topics, OffsetChange commit) {
+    private static void clearPredecessorEpochs(TopicCatalog topics, OffsetChange commit) {
         TopicMetadata topic = topics.topicMetadata(commit.topicId()).orElseThrow();
         OffsetGaps gaps = topics.getGaps(topic.name(), 0);
-        long firstOffset = gaps.getFirstOffset();
         int firstEpoch = topics.getFirstEpoch(topic);
         commit.offsets().replaceAll(entry -> {
-            boolean isInPredecessor = firstOffset > 0 && entry.offset() >= 0 && entry.offset() <= firstOffset;
-            long offset = isInPredecessor
-                    ? Math.max(firstOffset, topics.getStartOffset(topic.id(), entry.partitionIndex()))
-                    : entry.offset();
             int epoch = entry.leaderEpoch();
-            return offset > entry.offset() || (epoch >= 0 && (epoch < firstEpoch || gaps.isPredecessorEpoch(epoch)))
+            return gaps.isPredecessorPosition(entry.offset())
+                            || (epoch >= 0 && (epoch < firstEpoch || gaps.isPredecessorEpoch(epoch)))
                     ? new CommittedOffset(
-                            entry.partitionIndex(), offset, RecordBatch.NO_PARTITION_LEADER_EPOCH, entry.metadata())
+                            entry.partitionIndex(), entry.offset(), RecordBatch.NO_PARTITION_LEADER_EPOCH, entry.metadata())
                     : entry;
         });
     }
@@ -195,7 +190,7 @@ final class OffsetCommitApi {
     static List<OffsetChange> convertWithinLimits(Shard shard, String groupId, List<CoordinatorRecord> records) {
         List<OffsetChange> commits = new ArrayList<>();
         records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-        commits.forEach(commit -> translatePredecessorPositions(shard.getTopics(), commit));
+        commits.forEach(commit -> clearPredecessorEpochs(shard.getTopics(), commit));
         shard.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
         shard.getOffsetMemory().checkCommits(commits);
         commits.forEach(shard.getReleasedOffsets()::checkCommit);

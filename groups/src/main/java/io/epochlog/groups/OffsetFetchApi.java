@@ -130,10 +130,16 @@ final class OffsetFetchApi {
                     .forEach(topic -> response.topics()
                             .add(readTopic(shard, version, request.groupId(), topic, answeredIndexes)));
         }
+        response.topics().forEach(topic -> resolveOffsets(shard.getTopics(), topic));
         if (requireStable) {
             response.topics().forEach(topic -> withholdUnstableOffsets(shard, request.groupId(), topic));
         }
         return response;
+    }
+
+    private static void resolveOffsets(TopicCatalog topics, OffsetFetchResponseTopics topic) {
+        topic.partitions().forEach(partition -> partition.setCommittedOffset(
+                topics.resolveOffset(topic.topicId(), partition.partitionIndex(), partition.committedOffset())));
     }
 
     /** A consumer that resumed at an offset which a transaction is about to replace would process records twice. */

@@ -67,7 +67,8 @@ final class ReleasedOffsets {
                 continue;
             }
             long releasedOffset = limitToPosition(released.key(), released.offset());
-            if (skipGap(released.key(), entry.offset()) < releasedOffset) {
+            long resumeOffset = shard.getTopics().resolveOffset(commit.topicId(), entry.partitionIndex(), entry.offset());
+            if (skipGap(released.key(), resumeOffset) < releasedOffset) {
                 throw shard.getThread()
                         .recordRefusal(
                                 Errors.OFFSET_OUT_OF_RANGE,
@@ -126,10 +127,10 @@ final class ReleasedOffsets {
         CommittedOffset committed = stored.findOffsets(List.of(index)).get(index);
         return committed == null
                 ? 0
-                : Math.min(
+                : shard.getTopics().resolveOffset(stored.getTopicId(), index, Math.min(
                         committed.offset(),
                         shard.getTransactions()
                                 .getPendingOffsets()
-                                .findLowestOffset(key.groupId(), stored.getTopicName(), index));
+                                .findLowestOffset(key.groupId(), stored.getTopicName(), index)));
     }
 }

@@ -124,15 +124,16 @@ final class SuccessorOffsets {
         };
     }
 
-    /** KafkaJS commits a negative offset for none. */
+    /** Offset 0 is below the first offset, and so follows the log start. KafkaJS commits a negative offset for none. */
     private void storeFirstOffsets(String groupId, TopicMetadata topic) {
         List<Integer> indexes =
                 IntStream.range(0, topic.partitionCount()).boxed().toList();
         Map<Integer, CommittedOffset> stored =
                 shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
+        boolean hasInitialGap = shard.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
         List<CommittedOffset> offsets = indexes.stream()
                 .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
-                .map(index -> new CommittedOffset(index, shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
+                .map(index -> new CommittedOffset(index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
                 .toList();
         if (offsets.isEmpty()) {
             return;

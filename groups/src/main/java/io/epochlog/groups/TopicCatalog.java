@@ -140,6 +140,17 @@ final class TopicCatalog implements CoordinatorMetadataImage {
         return Math.max(state.minLogStartOffset(), state.getGaps().getFirstOffset());
     }
 
+    /**
+     * R12: returns the offset at which a group with {@code storedOffset} resumes. A position in a deleted topic follows the log
+     * start, since {@code auto.offset.reset=latest} would skip the remaining records if it were out of range.
+     */
+    long resolveOffset(Uuid topicId, int partitionIndex, long storedOffset) {
+        PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
+        return state != null && state.getGaps().isPredecessorPosition(storedOffset)
+                ? getStartOffset(topicId, partitionIndex)
+                : storedOffset;
+    }
+
     DeletedNames getDeletedNames() {
         return image.getDeletedNames();
     }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * R12: no group resumes above the first offset of a recreated topic, or without an offset, unless it has read the records below.
- * The deleted topic ends at {@link #FIRST_OFFSET}.
+ * The deleted topic ends below {@link #FIRST_OFFSET}.
  */
 class RecreatedTopicTest {
     private static final int NO_EPOCH = -1;

@@ -20,6 +20,11 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return !gaps.isEmpty() && gaps.getFirst().isInitial() ? gaps.getFirst().endOffset() : 0;
     }
 
+    /** Returns whether {@code position} belongs to a deleted topic, and so stands for this partition's earliest record. */
+    public boolean isPredecessorPosition(long position) {
+        return position >= 0 && position < getFirstOffset();
+    }
+
     /** Returns whether {@code epoch} precedes the initial gap, and so belongs to a deleted topic. */
     public boolean isPredecessorEpoch(int epoch) {
         return getFirstOffset() > 0 && epoch < gaps.getFirst().epoch();

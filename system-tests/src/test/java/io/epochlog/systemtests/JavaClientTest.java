@@ -50,7 +50,7 @@ class JavaClientTest {
             assertThat(producer.send(new ProducerRecord<>(topic, "key", "new"))
                             .get()
                             .offset())
-                    .isOne();
+                    .isEqualTo(2);
         }
         assertThat(clients.readTopic(topic)).extracting(LogRecord::value).containsExactly("new");
     }
@@ -222,7 +222,7 @@ class JavaClientTest {
         }
         clients.createTopic(topic, 1);
         List<LogRecord> acknowledged = clients.produceRecords(topic, 30);
-        assertThat(acknowledged.getFirst().offset()).isEqualTo(20);
+        assertThat(acknowledged.getFirst().offset()).isEqualTo(21);
         try (KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of("group.id", topic))) {
             consumer.subscribe(List.of(topic));
             assertThat(StockClients.pollRecords(consumer, 30)).isEqualTo(acknowledged);

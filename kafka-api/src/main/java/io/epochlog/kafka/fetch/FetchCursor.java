@@ -34,6 +34,10 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     private final BrokerContext context;
     private final Listener listener;
     private long fetchOffset;
+
+    /** R12: {@link #fetchOffset}, or the log start offset if a position in a deleted topic would be out of range. */
+    private long readOffset;
+
     private int currentLeaderEpoch;
     private int lastFetchedEpoch;
     private int maxBytes;
@@ -104,7 +108,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     /** Returns the offset to read from: a Fetch in a gap continues with the first record after it. */
     long getOffset() {
-        return gaps.skipForward(fetchOffset);
+        return gaps.skipForward(readOffset);
     }
 
     int getMaxBytes() {
@@ -126,6 +130,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     void updatePosition(FetchRequestReader request) {
         fetchOffset = request.getFetchOffset();
+        readOffset = fetchOffset;
         readCommitted = request.isReadCommitted();
         replacesAbortedBatches = request.getVersion() <= AbortedBatches.LAST_AFFECTED_VERSION;
         currentLeaderEpoch = request.getCurrentLeaderEpoch();
@@ -282,7 +287,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         if (readCommitted) {
             abortedTransactions = log.getTransactions().listCachedAborts(getOffset(), sizeBytes);
         }
-        if (getOffset() >= gaps.getMinRecordOffset() && !needsPlaceholders()) {
+        if (getOffset() >= gaps.getMinRecordOffset() && readOffset == fetchOffset && !needsPlaceholders()) {
             recordBytes = sizeBytes;
         } else {
             holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));
@@ -305,6 +310,9 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     /** Omits gap batches, which would move a client's position into the gap. */
     private void holdRecords(ByteBuffer batches) {
         heldBatches = gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches);
+        if (readOffset != fetchOffset) {
+            heldBatches = DeletedRecordFilter.removeRecordsBelow(heldBatches, readOffset);
+        }
         if (needsPlaceholders()) {
             heldBatches = AbortedBatches.replaceWithPlaceholders(heldBatches, abortedTransactions);
         }
@@ -433,8 +441,12 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
                             gaps.countRecords(
                                     fetchOffset, checkedLeader.getLog().getLogStartOffset()));
                 }
-                setError(Errors.OFFSET_OUT_OF_RANGE);
-                setLogBounds(checkedLeader);
+                if (gaps.isPredecessorPosition(fetchOffset)) {
+                    readOffset = checkedLeader.getLog().getLogStartOffset();
+                } else {
+                    setError(Errors.OFFSET_OUT_OF_RANGE);
+                    setLogBounds(checkedLeader);
+                }
             }
             barrier.completePart();
         });

@@ -56,7 +56,7 @@ final class RecordSelector implements Prefetchable {
             }
             if (sizeBytes > 0 && (totalBytes == 0 || sizeBytes <= freeBytes)) {
                 cursor.selectCachedRecords(log, sizeBytes);
-                totalBytes += sizeBytes;
+                totalBytes += cursor.getRecordBytes();
             } else if (firstOmitted == null) {
                 firstOmitted = cursor;
             }

@@ -21,29 +21,59 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** R12 with whole brokers: a topic of 100 records is deleted and created again. */
 final class RecreationScenarioTest {
     private static final PartitionId SUCCESSOR_ID = new PartitionId(new UUID(2, 2), 0);
 
     private final ClusterScenario scenario = new ClusterScenario();
+    private long recordCount;
 
     @Test
     void everyPositionInDeletedTopicContinuesWithFirstRecordOfSuccessor() {
         recreateTopic();
         KafkaTestClient client = scenario.connectClient(A);
-        assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("offset=100");
-        assertThat(client.listLatestOffset()).isEqualTo("offset=100");
-        assertThat(client.deleteRecords(100)).isEqualTo("logStartOffset=100");
-        assertThat(List.of(0L, 40L, 100L))
+        assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("offset=101");
+        assertThat(client.listLatestOffset()).isEqualTo("offset=101");
+        assertThat(client.deleteRecords(101)).isEqualTo("logStartOffset=101");
+        assertThat(List.of(0L, 40L, 100L, 101L))
                 .allSatisfy(position -> assertThat(fetchOffsets(A, position)).isEmpty());
 
         scenario.commitRecords(A, 2);
 
-        assertThat(List.of(0L, 40L, 100L))
-                .allSatisfy(position -> assertThat(fetchOffsets(A, position)).containsExactly(100L, 101L));
-        assertThat(client.listOffset(0)).isEqualTo("offset=100");
+        assertThat(List.of(0L, 40L, 100L, 101L))
+                .allSatisfy(position -> assertThat(fetchOffsets(A, position)).containsExactly(101L, 102L));
+        assertThat(client.listOffset(0)).isEqualTo("offset=101");
         assertThat(client.findEpochEnd(0)).isEqualTo(new LogPosition(0, 0).toString());
+    }
+
+    /** The successor has two batches of five records, from offset 101. */
+    @ParameterizedTest
+    @CsvSource({"none, 103", "gzip, 103", "none, 106", "gzip, 110", "none, 111"})
+    void positionInDeletedTopicContinuesAtLogStartOffset(String compressionName, long logStartOffset) {
+        recreateTopic(Map.of("require.idempotence", "false"));
+        writeBatch(compressionName);
+        writeBatch(compressionName);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(SUCCESSOR_ID, logStartOffset);
+        assertThat(scenario.connectClient(A).deleteRecords(logStartOffset))
+                .isEqualTo("logStartOffset=" + logStartOffset);
+
+        for (long position : List.of(0L, 40L, 100L)) {
+            List<Long> offsets = fetchOffsets(A, position);
+            if (!offsets.isEmpty()) {
+                offsets.addAll(fetchOffsets(A, offsets.getLast() + 1));
+            }
+            assertThat(offsets).isEqualTo(LongStream.range(logStartOffset, 111).boxed().toList());
+        }
+        assertThat(scenario.connectClient(A).findEpochEnd(0)).isEqualTo(new LogPosition(0, 0).toString());
+        assertThat(Errors.forCode(fetchPartition(A, 101).errorCode())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
@@ -56,7 +86,7 @@ final class RecreationScenarioTest {
 
         scenario.commitRecords(leaderId, 1);
 
-        assertThat(fetchOffsets(leaderId, 40)).containsExactly(100L);
+        assertThat(fetchOffsets(leaderId, 40)).containsExactly(101L);
     }
 
     @Test
@@ -69,7 +99,7 @@ final class RecreationScenarioTest {
         transaction.commitTransaction();
 
         scenario.runForMs(1_000);
-        assertThat(coordinator.fetchGroupOffset()).isEqualTo("offset=100");
+        assertThat(coordinator.fetchGroupOffset()).isEqualTo("offset=101");
     }
 
     @Test
@@ -82,7 +112,7 @@ final class RecreationScenarioTest {
                         A, new ControllerRequest.SetProtection(SUCCESSOR_ID.topicId(), "billing", true)))
                 .isInstanceOf(ControllerReply.Success.class);
 
-        assertThat(scenario.connectClient(A).deleteRecords(101)).isEqualTo("POLICY_VIOLATION");
+        assertThat(scenario.connectClient(A).deleteRecords(102)).isEqualTo("POLICY_VIOLATION");
         assertThat(coordinator.commitGroupOffset(150)).isEqualTo("committed");
         scenario.checker.getDeletionChecker().recordDeletionRequest(SUCCESSOR_ID, 150);
         assertThat(scenario.connectClient(A).deleteRecords(150)).isEqualTo("logStartOffset=150");
@@ -109,7 +139,7 @@ final class RecreationScenarioTest {
         scenario.waitUntil(() -> scenario.getImage().findTopic(TOPIC_NAME) != null);
         assertThat(scenario.getImage().findTopic(TOPIC_NAME).partitions())
                 .extracting(state -> state.getGaps().getFirstOffset())
-                .containsOnly(100L);
+                .containsOnly(101L);
     }
 
     private void fillAndDeleteTopic() {
@@ -118,12 +148,30 @@ final class RecreationScenarioTest {
                 .isInstanceOf(ControllerReply.Success.class);
     }
 
+    private void writeBatch(String compressionName) {
+        SimpleRecord[] records = LongStream.range(0, 5)
+                .mapToObj(_ -> new SimpleRecord(0, ByteBuffer.allocate(Long.BYTES).putLong(++recordCount << 32).array()))
+                .toArray(SimpleRecord[]::new);
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1_000);
+        request.topicData().add(new ProduceRequestData.TopicProduceData()
+                .setName(TOPIC_NAME)
+                .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                        .setRecords(MemoryRecords.withRecords(Compression.of(compressionName).build(), records)))));
+        KafkaTestClient client = scenario.connectClient(A);
+        client.sendRequest(request, 12);
+        assertThat(client.receiveProduceResult()).startsWith("offset=");
+    }
+
     private void recreateTopic() {
+        recreateTopic(Map.of());
+    }
+
+    private void recreateTopic(Map<String, String> settings) {
         fillAndDeleteTopic();
         scenario.callController(
                 A,
                 new ControllerRequest.CreateTopic(
-                        SUCCESSOR_ID.topicId(), TOPIC_NAME, -1, -1, List.of(List.of(A, B, C)), Map.of(), false));
+                        SUCCESSOR_ID.topicId(), TOPIC_NAME, -1, -1, List.of(List.of(A, B, C)), settings, false));
         scenario.waitUntil(() -> scenario.isEpochCommitted(A, SUCCESSOR_ID));
     }
 
@@ -133,8 +181,8 @@ final class RecreationScenarioTest {
         return scenario.connectClient(scenario.connectClient(A).findCoordinatorId());
     }
 
-    /** Sends a Fetch that has neither a topic ID nor an epoch, and returns the offsets of its records. */
-    private List<Long> fetchOffsets(int brokerId, long position) {
+    /** Sends a Fetch that has neither a topic ID nor an epoch. */
+    private FetchResponseData.PartitionData fetchPartition(int brokerId, long position) {
         FetchRequestData request = new FetchRequestData()
                 .setMaxWaitMs(50)
                 .setTopics(List.of(new FetchRequestData.FetchTopic()
@@ -143,7 +191,11 @@ final class RecreationScenarioTest {
                                 .setFetchOffset(position)
                                 .setPartitionMaxBytes(1 << 20)))));
         var response = (FetchResponseData) scenario.connectClient(brokerId).callApi(request, 11);
-        var partition = response.responses().getFirst().partitions().getFirst();
+        return response.responses().getFirst().partitions().getFirst();
+    }
+
+    private List<Long> fetchOffsets(int brokerId, long position) {
+        var partition = fetchPartition(brokerId, position);
         assertThat(Errors.forCode(partition.errorCode())).isEqualTo(Errors.NONE);
         List<Long> offsets = new ArrayList<>();
         ((MemoryRecords) partition.records()).records().forEach(record -> offsets.add(record.offset()));
