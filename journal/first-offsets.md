@@ -36,8 +36,13 @@ The metadata has neither their names nor their offsets. It shows only that some 
 | Start it at 5 × 10^11 | Chosen: 14 KB per replica. A position after a forced election is above it and gets `OFFSET_OUT_OF_RANGE`, as before |
 
 A topic that an earlier release already recreated does reuse offsets. For it, the refusal of old epochs and sarama's exception
-remain, and one rule replaces the others: a group with evidence of the deleted topic loses its members (`UnrecordedDeletions`). That misses a member
-which never committed in the deleted topic and uses KIP-848 or has rebalanced since.
+remain, and one rule replaces the others: a group with evidence of the deleted topic loses its members (`UnrecordedDeletions`). It first missed a member
+which never committed in the deleted topic and uses KIP-848 or has rebalanced since. It now reads every field that 0.3.3 stored, and KIP-848 assignments.
+
+**No fix is possible** for a consumer without such evidence or an epoch. Take one at position 100, and a successor with 300 records. In one history
+it has read the successor's first 100 records under the earlier release, or has sought past them; in the other it read the predecessor's. That release
+stored no fetches, so disks and requests are equal, and the first consumer must get offset 100. Restarting every group at the log start would give
+a `latest` group without commits all old records, and would not reach a consumer outside a group.
 
 Such a cluster creates topics only after the finalization:
 

@@ -55,7 +55,7 @@ final class SuccessorOffsets {
         markRecordedDeletions();
         if (shard.getTopics().mayHaveUnrecordedDeletions()) {
             for (String groupId : groups.getGroupIds()) {
-                UnrecordedDeletions.selectDeletedNames(shard, groupId, getSubscribedNames(groupId))
+                UnrecordedDeletions.selectDeletedNames(shard, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
                         .forEach(topicName -> addMarker(groupId, topicName));
             }
         }

@@ -72,7 +72,7 @@ class KnownGroupIssuesTest {
         assertPromise(client.fetchOffsets().isEmpty(), "a commit with an error has stored offset=9");
     }
 
-    /** Version 5 has neither leader epochs nor topic IDs, so this commit equals one in the new topic. */
+    /** Version 5 has neither leader epochs nor topic IDs, so this commit equals one in the new topic, and no broker can refuse it. */
     @Test
     @ExpectedToFail(withExceptions = PromiseViolation.class)
     void refusesPositionWithoutEpochInTopicThatEarlierReleaseRecreated() {

@@ -19,6 +19,12 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,10 +37,17 @@ class UnrecordedDeletionTest {
             new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 2));
     private final ClassicMember member = new ClassicMember(fixture, 5);
 
+    /** The fields in which release 0.3.3 recorded that a classic member can have a position in a deleted topic. */
+    enum Evidence {
+        GENERATION_TOPICS,
+        MEMBER_TOPICS,
+        RETAINED_PARTITIONS
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void storesFirstOffsetsOfTopicThatIsRecreatedAfterUpgrade(boolean isFinalized) {
-        loadGenerationOfEarlierRelease(() -> {});
+        loadGenerationOfEarlierRelease(Evidence.GENERATION_TOPICS, () -> {});
         member.topicNames = List.of();
         fixture.awaitResponse(member.joinAndSync());
         if (isFinalized) {
@@ -46,11 +59,53 @@ class UnrecordedDeletionTest {
         assertThat(client.fetchOffsets(0, 1)).containsOnly(DeletedNames.UNRECORDED_NAME_OFFSET);
     }
 
-    @Test
-    void restartsGenerationThatPrecedesRecreationAtOffsetZero() {
-        loadGenerationOfEarlierRelease(this::createAtOffsetZero);
+    @ParameterizedTest
+    @EnumSource
+    void restartsGenerationThatPrecedesRecreationAtOffsetZero(Evidence evidence) {
+        loadGenerationOfEarlierRelease(evidence, this::createAtOffsetZero);
 
         assertGroupRestartsAtOffsetZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartsKip848MemberWithoutCommitAtOffsetZero(boolean usesRegex) {
+        var heartbeat = joinKip848Group(usesRegex ? List.of() : List.of("events"), usesRegex ? "ev.*" : null);
+        fixture.leader.endLeadership();
+        fixture.deleteTopic("events");
+        createAtOffsetZero();
+        fixture.restartBroker();
+
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+        assertThat(fixture.getHeartbeatError(heartbeat)).isIn(Errors.UNKNOWN_MEMBER_ID, Errors.GROUP_ID_NOT_FOUND);
+    }
+
+    @Test
+    void keepsKip848MemberAfterDeletionOfOtherTopic() {
+        fixture.createTopic("retired", 1);
+        var heartbeat = joinKip848Group(List.of("events", "retired"), null);
+        fixture.leader.endLeadership();
+        fixture.deleteTopic("retired");
+        fixture.restartBroker();
+
+        assertThat(client.fetchOffsets()).isEmpty();
+        assertThat(fixture.getHeartbeatError(heartbeat)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void restartsClassicMemberOfKip848GroupThatRetainedPartitionOfDeletedTopic() {
+        var heartbeat = joinKip848Group(List.of("events"), null);
+        var value = new ConsumerGroupMemberMetadataValue()
+                .setClientId("")
+                .setClientHost("")
+                .setSubscribedTopicNames(List.of("events"));
+        value.unknownTaggedFields().add(createRetainedPartitionsField());
+        appendRecord(new ConsumerGroupMemberMetadataKey().setGroupId("billing").setMemberId("first"), value, 0);
+        fixture.leader.endLeadership();
+        fixture.restartBroker();
+
+        assertThat(client.fetchOffsets()).containsExactly(0L, 0L);
+        assertThat(fixture.getHeartbeatError(heartbeat)).isIn(Errors.UNKNOWN_MEMBER_ID, Errors.GROUP_ID_NOT_FOUND);
     }
 
     @ParameterizedTest
@@ -92,7 +147,7 @@ class UnrecordedDeletionTest {
     }
 
     /** Appends a group record as release 0.3.3 wrote it, and deletes its topic before the next load. */
-    private void loadGenerationOfEarlierRelease(Runnable afterDeletion) {
+    private void loadGenerationOfEarlierRelease(Evidence evidence, Runnable afterDeletion) {
         member.memberId = "member";
         member.generationId = 1;
         byte[] subscription = Utils.toArray(
@@ -111,19 +166,44 @@ class UnrecordedDeletionTest {
                 .put(Utils.utf8("events"))
                 .putLong(client.topicId().getMostSignificantBits())
                 .putLong(client.topicId().getLeastSignificantBits());
-        value.unknownTaggedFields().add(new RawTaggedField(10_000, topicIds.array()));
-        ByteArrayOutputStream payload = new ByteArrayOutputStream();
-        OffsetsLogFormat.encodeRecord(
-                CoordinatorRecord.record(
-                        new GroupMetadataKey().setGroup("billing"), new ApiMessageAndVersion(value, (short) 4)),
-                payload);
-        fixture.leader.adapter.append(
-                OffsetsLogFormat.encodeBatches(payload.toByteArray(), 1_000, 0).getFirst(), _ -> {});
-        fixture.simulation.runForMs(100);
+        (evidence == Evidence.MEMBER_TOPICS ? value.members().getFirst() : value)
+                .unknownTaggedFields()
+                .add(evidence == Evidence.RETAINED_PARTITIONS
+                        ? createRetainedPartitionsField()
+                        : new RawTaggedField(10_000, topicIds.array()));
+        appendRecord(new GroupMetadataKey().setGroup("billing"), value, 4);
         fixture.leader.endLeadership();
         fixture.deleteTopic("events");
         afterDeletion.run();
         fixture.restartBroker();
+    }
+
+    private static RawTaggedField createRetainedPartitionsField() {
+        var partitions = new ConsumerPartitionAssignor.Assignment(List.of(new TopicPartition("events", 0)));
+        return new RawTaggedField(10_001, Utils.toArray(ConsumerProtocol.serializeAssignment(partitions, (short) 0)));
+    }
+
+    /** Waits for the current load, so that only the next one reads the record. */
+    private void appendRecord(ApiMessage key, ApiMessage value, int version) {
+        fixture.listGroups();
+        ByteArrayOutputStream payload = new ByteArrayOutputStream();
+        OffsetsLogFormat.encodeRecord(
+                CoordinatorRecord.record(key, new ApiMessageAndVersion(value, (short) version)), payload);
+        fixture.leader.adapter.append(
+                OffsetsLogFormat.encodeBatches(payload.toByteArray(), 1_000, 0).getFirst(), _ -> {});
+        fixture.simulation.runForMs(100);
+    }
+
+    /** Returns the next heartbeat of a member that has its assignment. */
+    private ConsumerGroupHeartbeatRequestData joinKip848Group(List<String> topicNames, String regex) {
+        var heartbeat = CoordinatorFixture.createJoin("billing", "first")
+                .setSubscribedTopicNames(topicNames)
+                .setSubscribedTopicRegex(regex);
+        for (int count = 0; count < 3; count++) {
+            heartbeat.setMemberEpoch(fixture.callHeartbeat(heartbeat).memberEpoch());
+            fixture.simulation.runForMs(1_000);
+        }
+        return heartbeat;
     }
 
     private void createAtOffsetZero() {
