@@ -21,4 +21,22 @@ From 0.4.0, up to nine brokers each gather all offsets partitions (`ClusterListi
 | Exactly one broker gathers, for all clients | The choice of that broker can change during a listing, like a coordinator |
 | Gather for every client that was taken to merge listings | Wrong, by their sources. kafka-python's rewritten admin client concatenates the listings, and exporters that use sarama describe each group at the broker that listed it |
 
-Only Java and kafka-python below version 3 get it. The other clients keep the rules above, and the open case.
+Only Java and kafka-python below version 3 get it.
+
+## Clients that concatenate listings
+
+A listing misses a partition only if the broker that led it at the start answers after losing it, or is not asked. That broker therefore refuses (`CoordinatorMoves`).
+
+| Option | Result |
+|---|---|
+| Keep listing the moved groups | Reports them twice |
+| A fixed broker lists each partition | No listing while that broker is down |
+| Refuse every listing for a client's timeout after a move | A lag exporter gets nothing for minutes after each restart |
+| Refuse once per address and `client.id` | Another process with that key can take the refusal |
+| Refuse each connection's first listing, and those of the next 2 s, for 2 minutes | Chosen. A client that reconnects for each listing is refused throughout |
+
+By their sources, sarama ignores the error code, and `rd_kafka_list_groups` overwrites it with that of each later response. sarama therefore gets a gathered
+listing or waits, and version 0 of librdkafka gets its errors 2 s late, in place of none.
+
+**Open:** a cached broker list that lacks the coordinator, a listing of over 2 minutes, and overlapping listings on one connection. Longer refusals would
+prevent them, so they are no limit of the protocol. A cached list can be 10 minutes old.

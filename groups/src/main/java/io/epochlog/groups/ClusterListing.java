@@ -56,20 +56,22 @@ final class ClusterListing {
                 this::listPartition);
     }
 
+    boolean isSupported() {
+        MetadataImage image = controller.getImage();
+        return image.getFeatureVersion() >= FeatureVersion.V4 && image.findTopic(Topic.OFFSETS_TOPIC_NAME) != null;
+    }
+
     /** The first replicas of the offsets topic gather, since they span the racks. */
     boolean isGatheringBroker() {
-        MetadataImage image = controller.getImage();
-        Topic topic = image.findTopic(Topic.OFFSETS_TOPIC_NAME);
-        return image.getFeatureVersion() >= FeatureVersion.V4
-                && topic != null
-                && topic.partitions().stream()
+        return isSupported()
+                && Objects.requireNonNull(controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME)).partitions().stream()
                         .flatMap(state -> state.replicas().stream())
                         .distinct()
                         .limit(MAX_GATHERING_BROKER_COUNT)
                         .anyMatch(replicaId -> replicaId == brokerId);
     }
 
-    /** The listing is complete or a retriable error. Requires {@link #isGatheringBroker}. */
+    /** The listing is complete or a retriable error. Requires {@link #isSupported}. */
     void gatherGroups(Consumer<ListGroupsResponseData> callback) {
         Topic topic = Objects.requireNonNull(controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME));
         Responses.<PartitionId, PartitionListing>gatherResponses(

@@ -34,14 +34,16 @@ final class GroupAdminApi {
 
     private final ShardRouter router;
     private final ClusterListing clusterListing;
+    private final CoordinatorMoves moves;
 
-    GroupAdminApi(ShardRouter router, ClusterListing clusterListing) {
+    GroupAdminApi(ShardRouter router, ClusterListing clusterListing, CoordinatorMoves moves) {
+        this.moves = moves;
         this.clusterListing = clusterListing;
         this.router = router;
     }
 
     /** The list is complete or an error: a partition that cannot answer makes the client retry. */
-    void listGroups(short version, ListGroupsRequestData request, GroupClient client, Consumer<ApiMessage> callback) {
+    void listGroups(ListGroupsRequestData request, GroupClient client, Consumer<ApiMessage> callback) {
         if (router.hasUnservedPartition()) {
             callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
             return;
@@ -52,12 +54,20 @@ final class GroupAdminApi {
                 listing -> callback.accept(listing.setGroups(listing.groups().stream()
                         .filter(group -> states.test(group.groupState()) && types.test(group.groupType()))
                         .toList()));
-        if (client.acceptsClusterListing() && clusterListing.isGatheringBroker()) {
-            clusterListing.gatherGroups(onListing);
+        boolean mayPrecedeMove = moves.mayPrecedeMove(client);
+        if ((client.acceptsClusterListing() && clusterListing.isGatheringBroker())
+                || (mayPrecedeMove && client.mergesListings() && clusterListing.isSupported())) {
+            clusterListing.gatherGroups(listing -> {
+                if (listing.errorCode() == Errors.NONE.code()) {
+                    moves.recordFinalResponse(client);
+                }
+                onListing.accept(listing);
+            });
             return;
         }
-        if (version > 0 && router.hasLostPartitionBeforeLoad()) {
+        if ((mayPrecedeMove && !client.mergesListings()) || router.hasLostPartitionBeforeLoad()) {
             // After the other errors, a client repeats only this broker's request. This one fails its whole listing.
+            moves.recordFinalResponse(client);
             callback.accept(new ListGroupsResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
             return;
         }
@@ -80,8 +90,7 @@ final class GroupAdminApi {
                                         responses.stream()
                                                 .flatMap(response -> response.groups().stream())
                                                 .toList(),
-                                        // With version 0, librdkafka hides an error and omits the groups.
-                                        client.mergesListings() || version == 0,
+                                        client.mergesListings(),
                                         onListing)));
     }
 

@@ -58,7 +58,10 @@ public final class GroupCoordinator implements GroupService {
         consumerGroups = new ConsumerGroupApi(runtime.random(), router);
         offsetCommits = new OffsetCommitApi(router);
         offsetFetches = new OffsetFetchApi(controller, router);
-        admin = new GroupAdminApi(router, new ClusterListing(runtime, controller, router));
+        CoordinatorMoves moves = new CoordinatorMoves(runtime);
+        admin = new GroupAdminApi(router, new ClusterListing(runtime, controller, router), moves);
+        moves.observeLeaders(controller);
+        controller.addMetadataListener(_ -> moves.observeLeaders(controller));
         controller.addMetadataListener(router::handleMetadata);
         replicas.addLeadershipListener(router::handleLeadership);
     }
@@ -86,7 +89,7 @@ public final class GroupCoordinator implements GroupService {
             case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
             case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
-            case ListGroupsRequestData data -> admin.listGroups(context.apiVersion(), data, client, callback);
+            case ListGroupsRequestData data -> admin.listGroups(data, client, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
             case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(context, data, callback);
             case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, client, callback);

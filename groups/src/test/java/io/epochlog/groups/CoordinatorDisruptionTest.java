@@ -103,7 +103,7 @@ class CoordinatorDisruptionTest {
         ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
 
         assertThat(response.groups()).isEmpty();
-        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NOT_COORDINATOR);
     }
 
     @Test

@@ -308,6 +308,10 @@ final class CoordinatorFixture {
         return clientMergesListings;
     }
 
+    public BrokerIncarnation getIdentity() {
+        return BROKER;
+    }
+
     public MetadataImage getImage() {
         return image;
     }
@@ -317,7 +321,7 @@ final class CoordinatorFixture {
     }
 
     public void addMetadataListener(Consumer<MetadataUpdate> listener) {
-        metadataListener = listener;
+        metadataListener = metadataListener.andThen(listener);
     }
 
     public void addLeadershipListener(Consumer<PartitionLeader> listener) {
@@ -355,6 +359,7 @@ final class CoordinatorFixture {
 
     private void startBroker() {
         runtime = node.start();
+        metadataListener = _ -> {};
         retentionChannel = new RetentionChannel(
                 runtime,
                 PartialFakes.adaptTo(ControllerChannel.class, this),

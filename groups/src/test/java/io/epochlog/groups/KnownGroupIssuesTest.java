@@ -113,10 +113,23 @@ class KnownGroupIssuesTest {
 
     /** Such a client would report each group once for every complete listing. */
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void completesOrRefusesLateListingOfClientThatDoesNotMergeListings() {
         fixture.clientMergesListings = false;
         completesOrRefusesListingThatIsRetriedLongAfterMove();
+    }
+
+    /** The client's cached brokers lack the new coordinator, or its listing has taken that long. */
+    @Test
+    @ExpectedToFail(withExceptions = PromiseViolation.class)
+    void completesOrRefusesListingMinutesAfterMove() {
+        fixture.clientMergesListings = false;
+        client.commitOffset(1, 0);
+        fixture.moveLeadershipToOtherBroker();
+        fixture.simulation.runForMs(CoordinatorMoves.MAX_LISTING_DURATION_MS + 1_000);
+
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+
+        assertPromise(response.errorCode() != 0 || !response.groups().isEmpty(), "no broker has listed group=billing");
     }
 
     private static void assertPromise(boolean holds, String violation) {

@@ -12,6 +12,7 @@ import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -31,6 +32,11 @@ import org.apache.kafka.common.requests.RequestContext;
 final class GroupHandler implements RequestDecoder {
     /** An offset reset is a commit without a member, like those of a consumer that assigns itself partitions but commits regularly. */
     private static final int MAX_AUDITED_COMMITS = 10;
+
+    /** librdkafka's deprecated {@code rd_kafka_list_groups} sends version 0, and reports an error only from the last response. */
+    private static final long LISTING_ERROR_DELAY_MS = 2_000;
+
+    private static final long LISTING_RETRY_BACKOFF_MS = 200;
 
     private final GroupService groups;
     private final BrokerContext broker;
@@ -71,7 +77,20 @@ final class GroupHandler implements RequestDecoder {
                 request,
                 AccessGate.createTopicFilter(broker, session),
                 session.getGroupClient(),
-                response -> sendResponse(exchange, request, response));
+                response -> {
+                    if (!isIgnoredError(session, response)) {
+                        sendResponse(exchange, request, response);
+                    } else if (!session.isClosed()) {
+                        broker.getLoop().scheduleMs(LISTING_RETRY_BACKOFF_MS, () -> handleRequest(exchange, context, request));
+                    }
+                });
+    }
+
+    /** sarama takes a listing with an error for an empty one, so it waits for a complete one until its own timeout. */
+    private static boolean isIgnoredError(Session session, ApiMessage response) {
+        return response instanceof ListGroupsResponseData listing
+                && Errors.forCode(listing.errorCode()).exception() instanceof RetriableException
+                && session.getLibrary().isSaramaClient();
     }
 
     /**
@@ -122,6 +141,27 @@ final class GroupHandler implements RequestDecoder {
         return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
     }
 
+    private void sendListing(Exchange exchange, ListGroupsResponseData listing) {
+        Session session = exchange.getSession();
+        boolean lacksBroker = omittedBrokers.checkListing(session, broker.getImage());
+        if (lacksBroker) {
+            listing.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code());
+        }
+        Runnable sender = () -> {
+            exchange.sendResponse(listing);
+            if (lacksBroker) {
+                session.closeAfterRequests();
+            }
+        };
+        if (listing.errorCode() != Errors.NONE.code()
+                && exchange.getVersion() == 0
+                && session.getLibrary().isLibrdkafkaClient()) {
+            broker.getLoop().scheduleMs(LISTING_ERROR_DELAY_MS, sender);
+        } else {
+            sender.run();
+        }
+    }
+
     private void sendResponse(Exchange exchange, ApiMessage request, ApiMessage response) {
         Session session = exchange.getSession();
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
@@ -133,12 +173,8 @@ final class GroupHandler implements RequestDecoder {
                 session.closeConnection();
             }
             new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
-        } else if (response instanceof ListGroupsResponseData listing
-                && exchange.getVersion() > 0
-                && omittedBrokers.checkListing(session, broker.getImage())) {
-            // librdkafka reports both the error and the groups. With version 0 it would report neither.
-            exchange.sendResponse(listing.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
-            session.closeAfterRequests();
+        } else if (response instanceof ListGroupsResponseData listing) {
+            sendListing(exchange, listing);
         } else {
             addAuthorizedOperations(session, request, response);
             exchange.sendResponse(response);

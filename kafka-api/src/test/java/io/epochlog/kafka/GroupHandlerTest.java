@@ -74,10 +74,33 @@ class GroupHandlerTest {
         assertThat(listGroups(connectClient("librdkafka"))).isEqualTo(Errors.NONE);
     }
 
-    /** Its {@code rd_kafka_list_groups} sends version 0, and silently drops the groups of a response with an error. */
+    /** Its {@code rd_kafka_list_groups} sends version 0, and a later response of another broker would hide the error. */
     @Test
-    void addsNoErrorToListingOfVersion0() {
-        assertThat(listGroups(connectDuringCoordinatorRestart("librdkafka"), 0)).isEqualTo(Errors.NONE);
+    void delaysErrorOfLibrdkafkaListingOfVersion0() {
+        TestClient client = connectDuringCoordinatorRestart("librdkafka");
+        client.sendRequest(new ListGroupsRequestData(), 0);
+        completeGroupRequest(new ListGroupsResponseData());
+
+        cluster.simulation.runForMs(1_900);
+
+        assertThat(client.getResponseCount()).isZero();
+        assertThat(client.receiveResponse(ListGroupsResponseData.class).errorCode())
+                .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    /** sarama ignores the error code of a listing. */
+    @Test
+    void repeatsFailedListingOfSaramaUntilItSucceeds() {
+        TestClient client = connectClient("sarama");
+        client.sendRequest(new ListGroupsRequestData(), 4);
+        completeGroupRequest(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
+        cluster.simulation.runForMs(1_000);
+        assertThat(client.getResponseCount()).isZero();
+        assertThat(cluster.groupRequests).hasSize(2);
+
+        completeGroupRequest(new ListGroupsResponseData());
+
+        assertThat(client.receiveResponse(ListGroupsResponseData.class).errorCode()).isZero();
     }
 
     /** A librdkafka consumer repeats the request after a disconnect, and never reads its partitions after these errors. */
@@ -166,11 +189,7 @@ class GroupHandlerTest {
     }
 
     private Errors listGroups(TestClient client) {
-        return listGroups(client, ListGroupsRequestData.HIGHEST_SUPPORTED_VERSION);
-    }
-
-    private Errors listGroups(TestClient client, int version) {
-        client.sendRequest(new ListGroupsRequestData(), version);
+        client.sendRequest(new ListGroupsRequestData(), ListGroupsRequestData.HIGHEST_SUPPORTED_VERSION);
         completeGroupRequest(new ListGroupsResponseData());
         return Errors.forCode(
                 client.receiveResponse(ListGroupsResponseData.class).errorCode());

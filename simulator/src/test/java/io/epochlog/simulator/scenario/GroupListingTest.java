@@ -13,6 +13,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.epochlog.metadata.control.ControllerRequest;
 
 /** ListGroups for clients that ask only some brokers, or ask them before and after a coordinator's move. */
 final class GroupListingTest {
@@ -54,12 +56,56 @@ final class GroupListingTest {
                 .containsExactlyInAnyOrder("[billing]", "[]", "[]");
     }
 
-    private String listGroups(int brokerId, String softwareName) {
+    /** The other brokers have answered before the move, and the request for the previous coordinator arrives 30 s after it. */
+    @ParameterizedTest
+    @CsvSource({
+        "librdkafka, false, NOT_COORDINATOR",
+        "librdkafka, true, NOT_COORDINATOR",
+        "kafka-python-3.0.0, true, NOT_COORDINATOR",
+        "sarama, false, [billing]",
+        "sarama, true, [billing]"
+    })
+    void lateRequestAtPreviousCoordinatorCompletesOrFailsListing(String softwareName, boolean restarts, String expectedResult) {
+        moveCoordinator(restarts);
+        scenario.runForMs(30_000);
+        KafkaTestClient client = connectClient(coordinatorId, softwareName);
+
+        assertThat(List.of(listGroups(client), listGroups(client))).containsOnly(expectedResult);
+        scenario.runForMs(2_000);
+        assertThat(listGroups(client)).isEqualTo("[]");
+        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo(expectedResult);
+        scenario.runForMs(100_000);
+        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo("[]");
+    }
+
+    private void moveCoordinator(boolean restarts) {
+        int otherId = (coordinatorId + 1) % 3;
+        if (restarts) {
+            scenario.getNode(coordinatorId).kill();
+            scenario.runForMs(3_000);
+        }
+        scenario.callController(otherId, new ControllerRequest.SetDraining(coordinatorId, true));
+        if (restarts) {
+            scenario.startBrokers(coordinatorId);
+        }
+    }
+
+    private KafkaTestClient connectClient(int brokerId, String softwareName) {
         KafkaTestClient client = scenario.connectClient(brokerId);
         client.clientId = softwareName;
         client.sendSoftwareName(softwareName);
-        var response = (ListGroupsResponseData) client.callApi(new ListGroupsRequestData(), 5);
+        return client;
+    }
+
+    private String listGroups(int brokerId, String softwareName) {
+        KafkaTestClient client = connectClient(brokerId, softwareName);
+        String result = listGroups(client);
         client.close();
+        return result;
+    }
+
+    private static String listGroups(KafkaTestClient client) {
+        var response = (ListGroupsResponseData) client.callApi(new ListGroupsRequestData(), 5);
         return response.errorCode() != 0
                 ? Errors.forCode(response.errorCode()).name()
                 : response.groups().stream()
