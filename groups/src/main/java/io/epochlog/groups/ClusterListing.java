@@ -64,7 +64,9 @@ final class ClusterListing {
     /** The first replicas of the offsets topic gather, since they span the racks. */
     boolean isGatheringBroker() {
         return isSupported()
-                && Objects.requireNonNull(controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME)).partitions().stream()
+                && Objects.requireNonNull(controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME))
+                        .partitions()
+                        .stream()
                         .flatMap(state -> state.replicas().stream())
                         .distinct()
                         .limit(MAX_GATHERING_BROKER_COUNT)

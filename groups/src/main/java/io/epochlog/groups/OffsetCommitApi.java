@@ -156,7 +156,10 @@ final class OffsetCommitApi {
             return gaps.isPredecessorPosition(entry.offset())
                             || (epoch >= 0 && (epoch < firstEpoch || gaps.isPredecessorEpoch(epoch)))
                     ? new CommittedOffset(
-                            entry.partitionIndex(), entry.offset(), RecordBatch.NO_PARTITION_LEADER_EPOCH, entry.metadata())
+                            entry.partitionIndex(),
+                            entry.offset(),
+                            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                            entry.metadata())
                     : entry;
         });
     }

@@ -138,8 +138,9 @@ final class OffsetFetchApi {
     }
 
     private static void resolveOffsets(TopicCatalog topics, OffsetFetchResponseTopics topic) {
-        topic.partitions().forEach(partition -> partition.setCommittedOffset(
-                topics.resolveOffset(topic.topicId(), partition.partitionIndex(), partition.committedOffset())));
+        topic.partitions()
+                .forEach(partition -> partition.setCommittedOffset(topics.resolveOffset(
+                        topic.topicId(), partition.partitionIndex(), partition.committedOffset())));
     }
 
     /** A consumer that resumed at an offset which a transaction is about to replace would process records twice. */

@@ -67,7 +67,8 @@ final class ReleasedOffsets {
                 continue;
             }
             long releasedOffset = limitToPosition(released.key(), released.offset());
-            long resumeOffset = shard.getTopics().resolveOffset(commit.topicId(), entry.partitionIndex(), entry.offset());
+            long resumeOffset =
+                    shard.getTopics().resolveOffset(commit.topicId(), entry.partitionIndex(), entry.offset());
             if (skipGap(released.key(), resumeOffset) < releasedOffset) {
                 throw shard.getThread()
                         .recordRefusal(
@@ -127,10 +128,14 @@ final class ReleasedOffsets {
         CommittedOffset committed = stored.findOffsets(List.of(index)).get(index);
         return committed == null
                 ? 0
-                : shard.getTopics().resolveOffset(stored.getTopicId(), index, Math.min(
-                        committed.offset(),
-                        shard.getTransactions()
-                                .getPendingOffsets()
-                                .findLowestOffset(key.groupId(), stored.getTopicName(), index)));
+                : shard.getTopics()
+                        .resolveOffset(
+                                stored.getTopicId(),
+                                index,
+                                Math.min(
+                                        committed.offset(),
+                                        shard.getTransactions()
+                                                .getPendingOffsets()
+                                                .findLowestOffset(key.groupId(), stored.getTopicName(), index)));
     }
 }

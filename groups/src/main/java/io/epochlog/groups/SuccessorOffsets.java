@@ -55,7 +55,8 @@ final class SuccessorOffsets {
         markRecordedDeletions();
         if (shard.getTopics().mayHaveUnrecordedDeletions()) {
             for (String groupId : groups.getGroupIds()) {
-                UnrecordedDeletions.selectDeletedNames(shard, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
+                UnrecordedDeletions.selectDeletedNames(
+                                shard, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
                         .forEach(topicName -> addMarker(groupId, topicName));
             }
         }
@@ -133,7 +134,8 @@ final class SuccessorOffsets {
         boolean hasInitialGap = shard.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
         List<CommittedOffset> offsets = indexes.stream()
                 .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
-                .map(index -> new CommittedOffset(index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
+                .map(index -> new CommittedOffset(
+                        index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
                 .toList();
         if (offsets.isEmpty()) {
             return;

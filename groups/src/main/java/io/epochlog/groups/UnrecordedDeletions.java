@@ -40,7 +40,9 @@ final class UnrecordedDeletions {
     static Set<String> selectDeletedNames(Shard shard, String groupId, @Nullable Group group, Set<String> topicNames) {
         TopicCatalog topics = shard.getTopics();
         UnrecordedDeletions search = new UnrecordedDeletions(topics);
-        shard.getOffsets().listTopics(groupId).forEach(topic -> search.addIfDeleted(topic.getTopicName(), topic.getTopicId()));
+        shard.getOffsets()
+                .listTopics(groupId)
+                .forEach(topic -> search.addIfDeleted(topic.getTopicName(), topic.getTopicId()));
         for (LiveRecords.Entry entry : shard.getLiveRecords().listEntries(groupId)) {
             switch (entry.getRecord().value().message()) {
                 case GroupMetadataValue generation -> {
@@ -51,11 +53,14 @@ final class UnrecordedDeletions {
                 default -> {}
             }
         }
-        // Every coordinator has made this search before the first recorded deletion, whose topic ID it would misattribute.
-        if (group instanceof ConsumerGroup consumerGroup && topics.getDeletedNames().lastDeletionIndex() == 0) {
+        // Every coordinator has made this search before the first recorded deletion, whose topic ID it would
+        // misattribute.
+        if (group instanceof ConsumerGroup consumerGroup
+                && topics.getDeletedNames().lastDeletionIndex() == 0) {
             consumerGroup.members().values().forEach(member -> search.readAssignment(member, topicNames));
         }
-        search.deletedNames.removeIf(name -> !topicNames.contains(name) || topics.getDeletedNames().getDeletionIndex(name) > 0);
+        search.deletedNames.removeIf(
+                name -> !topicNames.contains(name) || topics.getDeletedNames().getDeletionIndex(name) > 0);
         return search.deletedNames;
     }
 
@@ -80,10 +85,14 @@ final class UnrecordedDeletions {
                 .flatMap(partitions -> partitions.keySet().stream())
                 .collect(Collectors.toSet());
         if (topicIds.stream().anyMatch(topics::isTopicDeleted)) {
-            boolean hasRegex = !Objects.toString(member.subscribedTopicRegex(), "").isEmpty();
-            (hasRegex ? groupTopicNames : member.subscribedTopicNames()).stream()
-                    .filter(name -> topics.topicMetadata(name).filter(topic -> topicIds.contains(topic.id())).isEmpty())
-                    .forEach(deletedNames::add);
+            boolean hasRegex =
+                    !Objects.toString(member.subscribedTopicRegex(), "").isEmpty();
+            (hasRegex ? groupTopicNames : member.subscribedTopicNames())
+                    .stream()
+                            .filter(name -> topics.topicMetadata(name)
+                                    .filter(topic -> topicIds.contains(topic.id()))
+                                    .isEmpty())
+                            .forEach(deletedNames::add);
         }
     }
 

@@ -11,21 +11,21 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
-import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R12 for topics that a release before 0.4.0 deleted. */
@@ -168,9 +168,10 @@ class UnrecordedDeletionTest {
                 .putLong(client.topicId().getLeastSignificantBits());
         (evidence == Evidence.MEMBER_TOPICS ? value.members().getFirst() : value)
                 .unknownTaggedFields()
-                .add(evidence == Evidence.RETAINED_PARTITIONS
-                        ? createRetainedPartitionsField()
-                        : new RawTaggedField(10_000, topicIds.array()));
+                .add(
+                        evidence == Evidence.RETAINED_PARTITIONS
+                                ? createRetainedPartitionsField()
+                                : new RawTaggedField(10_000, topicIds.array()));
         appendRecord(new GroupMetadataKey().setGroup("billing"), value, 4);
         fixture.leader.endLeadership();
         fixture.deleteTopic("events");

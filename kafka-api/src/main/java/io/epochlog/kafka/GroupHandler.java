@@ -73,15 +73,12 @@ final class GroupHandler implements RequestDecoder {
         Session session = exchange.getSession();
         clearDefaultEpochs(session, request);
         groups.handleRequest(
-                context,
-                request,
-                AccessGate.createTopicFilter(broker, session),
-                session.getGroupClient(),
-                response -> {
+                context, request, AccessGate.createTopicFilter(broker, session), session.getGroupClient(), response -> {
                     if (!isIgnoredError(session, response)) {
                         sendResponse(exchange, request, response);
                     } else if (!session.isClosed()) {
-                        broker.getLoop().scheduleMs(LISTING_RETRY_BACKOFF_MS, () -> handleRequest(exchange, context, request));
+                        broker.getLoop()
+                                .scheduleMs(LISTING_RETRY_BACKOFF_MS, () -> handleRequest(exchange, context, request));
                     }
                 });
     }

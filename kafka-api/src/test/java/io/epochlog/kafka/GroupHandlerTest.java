@@ -100,7 +100,8 @@ class GroupHandlerTest {
 
         completeGroupRequest(new ListGroupsResponseData());
 
-        assertThat(client.receiveResponse(ListGroupsResponseData.class).errorCode()).isZero();
+        assertThat(client.receiveResponse(ListGroupsResponseData.class).errorCode())
+                .isZero();
     }
 
     /** A librdkafka consumer repeats the request after a disconnect, and never reads its partitions after these errors. */

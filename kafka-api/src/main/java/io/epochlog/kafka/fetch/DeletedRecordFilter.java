@@ -29,7 +29,8 @@ final class DeletedRecordFilter extends MemoryRecords.RecordFilter {
                 .filterTo(
                         new DeletedRecordFilter(logStartOffset),
                         ByteBuffer.allocate(sizeBytes),
-                        BufferSupplier.NO_CACHING, Integer.MAX_VALUE)
+                        BufferSupplier.NO_CACHING,
+                        Integer.MAX_VALUE)
                 .outputBuffer()
                 .flip();
     }

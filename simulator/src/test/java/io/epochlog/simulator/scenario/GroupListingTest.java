@@ -5,6 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -12,9 +13,8 @@ import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.epochlog.metadata.control.ControllerRequest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ListGroups for clients that ask only some brokers, or ask them before and after a coordinator's move. */
 final class GroupListingTest {
@@ -65,7 +65,8 @@ final class GroupListingTest {
         "sarama, false, [billing]",
         "sarama, true, [billing]"
     })
-    void lateRequestAtPreviousCoordinatorCompletesOrFailsListing(String softwareName, boolean restarts, String expectedResult) {
+    void lateRequestAtPreviousCoordinatorCompletesOrFailsListing(
+            String softwareName, boolean restarts, String expectedResult) {
         moveCoordinator(restarts);
         scenario.runForMs(30_000);
         KafkaTestClient client = connectClient(coordinatorId, softwareName);

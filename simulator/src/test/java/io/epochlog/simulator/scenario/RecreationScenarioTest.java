@@ -10,24 +10,24 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.ByteBuffer;
-import java.util.stream.LongStream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** R12 with whole brokers: a topic of 100 records is deleted and created again. */
 final class RecreationScenarioTest {
@@ -70,7 +70,8 @@ final class RecreationScenarioTest {
             if (!offsets.isEmpty()) {
                 offsets.addAll(fetchOffsets(A, offsets.getLast() + 1));
             }
-            assertThat(offsets).isEqualTo(LongStream.range(logStartOffset, 111).boxed().toList());
+            assertThat(offsets)
+                    .isEqualTo(LongStream.range(logStartOffset, 111).boxed().toList());
         }
         assertThat(scenario.connectClient(A).findEpochEnd(0)).isEqualTo(new LogPosition(0, 0).toString());
         assertThat(Errors.forCode(fetchPartition(A, 101).errorCode())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
@@ -150,13 +151,20 @@ final class RecreationScenarioTest {
 
     private void writeBatch(String compressionName) {
         SimpleRecord[] records = LongStream.range(0, 5)
-                .mapToObj(_ -> new SimpleRecord(0, ByteBuffer.allocate(Long.BYTES).putLong(++recordCount << 32).array()))
+                .mapToObj(_ -> new SimpleRecord(
+                        0,
+                        ByteBuffer.allocate(Long.BYTES)
+                                .putLong(++recordCount << 32)
+                                .array()))
                 .toArray(SimpleRecord[]::new);
-        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1_000);
-        request.topicData().add(new ProduceRequestData.TopicProduceData()
-                .setName(TOPIC_NAME)
-                .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
-                        .setRecords(MemoryRecords.withRecords(Compression.of(compressionName).build(), records)))));
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1_000);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(TOPIC_NAME)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setRecords(MemoryRecords.withRecords(
+                                        Compression.of(compressionName).build(), records)))));
         KafkaTestClient client = scenario.connectClient(A);
         client.sendRequest(request, 12);
         assertThat(client.receiveProduceResult()).startsWith("offset=");
