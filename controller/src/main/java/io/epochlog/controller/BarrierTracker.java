@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,9 @@ final class BarrierTracker {
         if (!hasLiveMajority(batch.getImage()) || pendingReplies.size() >= MAX_PENDING_REPLIES) {
             throw createRefusal(batch, "this change");
         }
+        if (needsTwoCopies(request)) {
+            requireSecondMember(batch);
+        }
         return reply;
     }
 
@@ -75,7 +79,10 @@ final class BarrierTracker {
                 && !(request instanceof ControllerRequest.DeclareLost
                         && isAwaitingMemberAfterRecovery(batch.getImage()));
         PendingReply pending = new PendingReply(
-                history.lastBarrier(), history.getRecoveryBarrier() < history.lastBarrier(), sendReply);
+                history.lastBarrier(),
+                history.getRecoveryBarrier() < history.lastBarrier(),
+                needsTwoCopies(request),
+                sendReply);
         batch.addCommitCallback(delayed ? () -> pendingReplies.add(pending) : sendReply);
     }
 
@@ -112,6 +119,36 @@ final class BarrierTracker {
                     ControllerRequest.FinalizeUpgrade _ -> true;
             default -> false;
         };
+    }
+
+    /** These requests give up the other brokers. A forced election's leader accepts no write before a second broker is live. */
+    private static boolean needsTwoCopies(ControllerRequest request) {
+        return !(request instanceof ControllerRequest.ForceElection || request instanceof ControllerRequest.DeclareLost);
+    }
+
+    /** A live broker is about to join, so the reply only waits for it. */
+    private static void requireSecondMember(WriteBatch batch) {
+        List<Integer> awaitedIds = listAwaitedMemberIds(batch);
+        if (!awaitedIds.isEmpty() && awaitedIds.stream().noneMatch(brokerId -> isLive(batch.getImage(), brokerId))) {
+            throw new RequestException(
+                    ControllerError.TIMED_OUT,
+                    "a second broker must persist this change; start one of brokers " + awaitedIds
+                            + ", or run 'epochlog broker declare-lost' for those whose disks are lost, and retry");
+        }
+    }
+
+    /**
+     * A forced election can leave one member, whose disk would have the only copy of a change. Returns the other brokers that are
+     * not declared lost in that case, and otherwise none.
+     */
+    private static List<Integer> listAwaitedMemberIds(WriteBatch batch) {
+        List<Integer> memberIds = batch.getImage().getHistory().quorum().listBrokerIds();
+        return memberIds.size() != 1
+                ? List.of()
+                : listEligibleIds(batch).stream()
+                        .filter(brokerId -> !memberIds.contains(brokerId)
+                                && !batch.getState().getEvidence(brokerId).declaredLost())
+                        .toList();
     }
 
     /** A recovery's majority can include a disk from a backup, so a silent member may hold a change that the image lacks. */
@@ -197,21 +234,23 @@ final class BarrierTracker {
                 .ifPresent(barrier -> {
                     batch.changeImage(new MetadataRecord.SetBarriers(history.lastBarrier(), barrier));
                     stabilityListener.accept(batch);
-                    if (pendingReplies.stream()
-                            .takeWhile(pending -> pending.barrier() <= barrier)
-                            .anyMatch(PendingReply::needsSecondBarrier)) {
+                    boolean awaitsMember = !listAwaitedMemberIds(batch).isEmpty();
+                    Predicate<PendingReply> isPersisted =
+                            pending -> pending.barrier() <= barrier && !(awaitsMember && pending.needsTwoCopies());
+                    if (pendingReplies.stream().filter(isPersisted).anyMatch(PendingReply::needsSecondBarrier)) {
                         batch.addBarrier();
                     }
                     long lastBarrier = batch.getImage().getHistory().lastBarrier();
-                    batch.addCommitCallback(() -> sendReplies(barrier, lastBarrier));
+                    batch.addCommitCallback(() -> sendReplies(isPersisted, lastBarrier));
                 });
     }
 
-    private void sendReplies(long stableBarrier, long lastBarrier) {
-        while (!pendingReplies.isEmpty() && pendingReplies.getFirst().barrier() <= stableBarrier) {
-            PendingReply pending = pendingReplies.removeFirst();
+    private void sendReplies(Predicate<PendingReply> isPersisted, long lastBarrier) {
+        List<PendingReply> persistedReplies = pendingReplies.stream().filter(isPersisted).toList();
+        pendingReplies.removeIf(isPersisted);
+        for (PendingReply pending : persistedReplies) {
             if (pending.needsSecondBarrier()) {
-                pendingReplies.add(new PendingReply(lastBarrier, false, pending.sender()));
+                pendingReplies.add(new PendingReply(lastBarrier, false, pending.needsTwoCopies(), pending.sender()));
             } else {
                 pending.sender().run();
             }
@@ -272,5 +311,5 @@ final class BarrierTracker {
      * @param needsSecondBarrier whether the change followed an unstable barrier. A copy with such a change refuses a recovered image
      *     without it only once the copy shows that stability ({@link MetadataHistory#getRecoveryBarrier}), so a majority must persist that too.
      */
-    private record PendingReply(long barrier, boolean needsSecondBarrier, Runnable sender) {}
+    private record PendingReply(long barrier, boolean needsSecondBarrier, boolean needsTwoCopies, Runnable sender) {}
 }

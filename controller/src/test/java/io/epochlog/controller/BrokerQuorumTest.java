@@ -48,6 +48,54 @@ class BrokerQuorumTest {
     }
 
     @Test
+    void soleMemberAfterAForcedElectionRefusesChangesUntilTheOthersAreDeclaredLost() {
+        PartitionId partitionId = createPartitionWithoutBroker3InIsr();
+        cluster.killBrokers(1, 2);
+        forceElectionOfBroker3(partitionId);
+
+        for (int brokerId : List.of(1, 2)) {
+            assertThat(cluster.sendRequest(CHANGE))
+                    .isInstanceOfSatisfying(
+                            ControllerReply.Failure.class,
+                            failure -> assertThat(failure.message()).contains("a second broker", "declare-lost"));
+            cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(brokerId, 1)));
+        }
+        assertThat(cluster.getError(CHANGE)).isEqualTo(ControllerError.NONE);
+    }
+
+    @Test
+    void changeThatPrecedesAForcedElectionIsAcknowledgedOnlyOnceASecondBrokerHasPersistedIt() {
+        PartitionId partitionId = createPartitionWithoutBroker3InIsr();
+        List.of(1, 2).forEach(id -> cluster.simulation.getNode(id).stallLoops("metadata", 60_000));
+        CompletableFuture<ControllerReply> reply = new CompletableFuture<>();
+        cluster.getBroker(3).client.sendRequest(CHANGE, 60_000, reply::complete);
+        cluster.runForMs(100);
+        cluster.killBrokers(1, 2);
+        forceElectionOfBroker3(partitionId);
+        assertThat(reply).isNotDone();
+
+        cluster.startBrokers(1);
+        cluster.waitUntil(reply::isDone);
+        assertThat(reply.join()).isInstanceOf(ControllerReply.ProducerIdBlock.class);
+        assertThat(listMemberIds()).containsExactly(1, 3);
+    }
+
+    private PartitionId createPartitionWithoutBroker3InIsr() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.killBrokers(3);
+        cluster.waitUntil(() -> cluster.listIsrIds(partitionId).equals(List.of(1, 2)));
+        List.of(1, 2).forEach(id -> cluster.getBroker(id).changesIsr = false);
+        cluster.startBrokers(3);
+        return partitionId;
+    }
+
+    private void forceElectionOfBroker3(PartitionId partitionId) {
+        assertThat(cluster.getError(new ControllerRequest.ForceElection(partitionId, 3)))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(listMemberIds()).containsExactly(3);
+    }
+
+    @Test
     void oneOfTwoMembersConfirmsRestartedControllersOnlyIfTheOtherHasAnEmptyDisk() {
         cluster.killBrokers(1);
         cluster.sendRequest(new ControllerRequest.DeclareLost(new BrokerIncarnation(1, 1)));

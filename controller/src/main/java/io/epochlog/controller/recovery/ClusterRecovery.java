@@ -48,6 +48,9 @@ public final class ClusterRecovery {
     private final Options options;
     private final OfflineLog log;
     private final MetadataImage localImage;
+    /** Includes the last entry, because a majority of brokers persists a barrier before any entry marks it stable. */
+    private final long localStableBarrier;
+
     private final CompletableFuture<Result> result;
     private final Set<Map.Entry<Integer, Endpoint>> queriedNodes = new HashSet<>();
     /** The brokers that answered with an image. */
@@ -67,10 +70,17 @@ public final class ClusterRecovery {
                 : new ControllerState();
         NavigableMap<Long, ByteBuffer> entries = log.listEntries();
         // A controller appends an entry only after the previous one has committed, so only the last can be uncommitted.
-        entries.pollLastEntry();
-        entries.forEach((index, bytes) ->
-                state.replayRecords(index, LogEntry.decodeEntry(bytes).records()));
+        Map.Entry<Long, ByteBuffer> lastEntry = entries.pollLastEntry();
+        entries.entrySet().forEach(entry -> replayEntry(state, entry));
         localImage = state.getImage();
+        if (lastEntry != null) {
+            replayEntry(state, lastEntry);
+        }
+        localStableBarrier = state.getImage().getHistory().stableBarrier();
+    }
+
+    private static void replayEntry(ControllerState state, Map.Entry<Long, ByteBuffer> entry) {
+        state.replayRecords(entry.getKey(), LogEntry.decodeEntry(entry.getValue()).records());
     }
 
     /** Any thread may call this. The result fails with {@link OperatorException} if the recovery is not possible now. */
@@ -202,8 +212,7 @@ public final class ClusterRecovery {
         boolean localImageNewer = localImage.getGeneration() == image.getGeneration() && localImage.descendsFrom(image);
         if (localImageNewer && !options.lostBrokerIds().isEmpty()) {
             installImage(generation, runtime.nodeId(), localImage);
-        } else if (localImageNewer
-                && localImage.getHistory().stableBarrier() > image.getHistory().lastBarrier()) {
+        } else if (localImageNewer && localStableBarrier > image.getHistory().lastBarrier()) {
             // The members of the local image have no copies left, so those that promised the generation replace them.
             installImage(
                     generation,

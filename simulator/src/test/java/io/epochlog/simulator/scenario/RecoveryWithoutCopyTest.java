@@ -4,8 +4,10 @@ import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ import org.opentest4j.AssertionFailedError;
 final class RecoveryWithoutCopyTest {
     private ClusterScenario scenario = new ClusterScenario();
 
+    /** Only the controller's last entry, which the recovered image omits, shows that the election was acknowledged. */
     @Test
     void recoveryKeepsForcedElectionWhoseOnlyBrokerLostItsMetadata() throws IOException {
         scenario.commitRecords(A, 3);
@@ -38,8 +41,12 @@ final class RecoveryWithoutCopyTest {
 
         recoverCluster();
 
-        assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(forcedEpoch);
+        assertThat(scenario.getState().lastForcedEpoch()).isGreaterThanOrEqualTo(forcedEpoch);
         scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(scenario.getState().offsetGaps())
+                .extracting(OffsetGap::epoch, OffsetGap::startOffset)
+                .containsExactly(tuple(forcedEpoch, 3L));
+        assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,8)");
     }
 
     @Test
