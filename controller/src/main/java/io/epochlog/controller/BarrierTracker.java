@@ -123,7 +123,8 @@ final class BarrierTracker {
 
     /** These requests give up the other brokers. A forced election's leader accepts no write before a second broker is live. */
     private static boolean needsTwoCopies(ControllerRequest request) {
-        return !(request instanceof ControllerRequest.ForceElection || request instanceof ControllerRequest.DeclareLost);
+        return !(request instanceof ControllerRequest.ForceElection
+                || request instanceof ControllerRequest.DeclareLost);
     }
 
     /** A live broker is about to join, so the reply only waits for it. */
@@ -246,7 +247,8 @@ final class BarrierTracker {
     }
 
     private void sendReplies(Predicate<PendingReply> isPersisted, long lastBarrier) {
-        List<PendingReply> persistedReplies = pendingReplies.stream().filter(isPersisted).toList();
+        List<PendingReply> persistedReplies =
+                pendingReplies.stream().filter(isPersisted).toList();
         pendingReplies.removeIf(isPersisted);
         for (PendingReply pending : persistedReplies) {
             if (pending.needsSecondBarrier()) {

@@ -1,7 +1,6 @@
 package io.epochlog.simulator;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.PartitionLeader;
@@ -13,20 +12,7 @@ import java.util.List;
  * operator replaces the faulty disk. Unlike a forced election, that exempts no record from the checks.
  */
 record BlockedLeaderOperator(SimulatedCluster cluster, int faultyBrokerId) {
-    /** Longer than any repair takes once the faults have ended. */
-    private static final long DELAY_MS = 10_000;
-
-    void scheduleCheck() {
-        cluster.getSimulation().scheduleMs(DELAY_MS, () -> {
-            for (Topic topic : cluster.getImage().getTopics()) {
-                for (int index = 0; index < topic.partitions().size(); index++) {
-                    checkPartition(new PartitionId(topic.id(), index));
-                }
-            }
-        });
-    }
-
-    private void checkPartition(PartitionId partitionId) {
+    void checkPartition(PartitionId partitionId) {
         if (!isBlocked(partitionId)) {
             return;
         }

@@ -26,6 +26,9 @@ final class FaultInjector {
     /** Longer than a restart and an election. */
     private static final int SURVIVOR_ISOLATION_MS = 4_000;
 
+    /** Longer than any repair or election takes once the faults have ended. */
+    private static final long RUNBOOK_DELAY_MS = 10_000;
+
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final SimulatedNetwork network;
@@ -34,6 +37,7 @@ final class FaultInjector {
     private final OperatorActions operator;
     private final DeletionFaults deletionFaults;
     private final RestoreOperator restoreOperator;
+    private final OfflinePartitionOperator offlinePartitionOperator;
     private final ReplicaDamage replicaDamage;
     private final List<FaultKind> kinds;
     private final int meanGapMs;
@@ -53,6 +57,7 @@ final class FaultInjector {
         this.restoreOperator = restoreOperator;
         restoreOperator.backUpControllers();
         operator = new OperatorActions(cluster, topic, checker);
+        offlinePartitionOperator = new OfflinePartitionOperator(cluster, checker);
         deletionFaults = new DeletionFaults(cluster, topic, checker.getDeletionChecker());
         this.cluster = cluster;
         this.topic = topic;
@@ -104,7 +109,7 @@ final class FaultInjector {
         operator.restoreThrottle();
         network.clearCorruptionRates();
         restoreOperator.recordFaultsEnd();
-        new BlockedLeaderOperator(cluster, faultyBrokerId).scheduleCheck();
+        simulation.scheduleMs(RUNBOOK_DELAY_MS, this::runRunbooks);
         network.unblockAllLinks();
         resetDelay();
         for (int nodeId : cluster.listNodeIds()) {
@@ -113,6 +118,16 @@ final class FaultInjector {
             node.getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES);
             node.resume();
             cluster.startNode(nodeId);
+        }
+    }
+
+    private void runRunbooks() {
+        for (Topic current : cluster.getImage().getTopics()) {
+            for (int index = 0; index < current.partitions().size(); index++) {
+                PartitionId partitionId = new PartitionId(current.id(), index);
+                new BlockedLeaderOperator(cluster, faultyBrokerId).checkPartition(partitionId);
+                offlinePartitionOperator.checkPartition(partitionId);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.controller.client.RegistrationException;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.testkit.SimulatedNetwork;
@@ -20,6 +21,7 @@ final class ForcedElectionFault {
     private static final int ATTEMPT_COUNT = 3;
     private static final int FAILURE_DETECTION_MS = 1_000;
     private static final int MAX_ABSENCE_MS = 4_000;
+    private static final int TRANSACTION_WAIT_MS = 1_000;
 
     private final SimulatedCluster cluster;
     private final OperatorActions operator;
@@ -43,7 +45,28 @@ final class ForcedElectionFault {
         random = simulation.getRandom();
     }
 
+    /** In a run with transactions, first waits for an open one, whose marker the election can then remove. */
     void start() {
+        // Runs with this fault have no groups, so only transactions need the offsets topic.
+        boolean withTransactions = cluster.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME) != null;
+        awaitOpenTransaction(simulation.getNowMs() + (withTransactions ? TRANSACTION_WAIT_MS : 0));
+    }
+
+    private void awaitOpenTransaction(long deadlineMs) {
+        if (simulation.getNowMs() >= deadlineMs || hasOpenTransaction()) {
+            isolateSurvivor();
+        } else {
+            scheduleStep(1, () -> awaitOpenTransaction(deadlineMs));
+        }
+    }
+
+    private boolean hasOpenTransaction() {
+        return cluster.getRunningBrokers().stream()
+                .map(broker -> broker.findLog(partitionId))
+                .anyMatch(log -> log != null && log.getStableOffset() < log.getHighWatermark());
+    }
+
+    private void isolateSurvivor() {
         PartitionState state = cluster.getImage().findPartition(partitionId);
         if (state == null) {
             return;

@@ -50,7 +50,7 @@ public final class SeedRun {
     private SeedRun(long seed) {
         simulation = new Simulation(seed);
         random = simulation.getRandom();
-        kinds = drawFaultKinds();
+        kinds = drawFaultKinds(seed);
         variant = StorageVariant.drawVariant(seed, kinds);
         compactionSettings = CompactionWorkload.drawTopicSettings(seed, variant);
         layout = ControllerLayout.drawLayout(seed, variant);
@@ -158,7 +158,7 @@ public final class SeedRun {
         return settings;
     }
 
-    private List<FaultKind> drawFaultKinds() {
+    private List<FaultKind> drawFaultKinds(long seed) {
         List<FaultKind> kinds = new ArrayList<>();
         int enabledPercent = random.nextInt(15, 70);
         while (kinds.isEmpty()) {
@@ -168,6 +168,9 @@ public final class SeedRun {
                     kinds.add(kind);
                 }
             }
+        }
+        if (TransactionWorkload.requiresForcedElection(seed) && !kinds.contains(FaultKind.FORCED_ELECTION)) {
+            kinds.add(FaultKind.FORCED_ELECTION);
         }
 
         // Few runs allow this fault, so all of them get it.

@@ -30,6 +30,11 @@ final class TransactionWorkload {
                 && variant.initialFeatureVersion() >= FeatureVersion.V4;
     }
 
+    /** Otherwise too few elections remove a marker for a campaign of {@link Campaign#MIN_SEEDS_FOR_COVERAGE} seeds. */
+    static boolean requiresForcedElection(long seed) {
+        return seed % 16 == 0;
+    }
+
     static List<ClientActor> startActors(SimulatedCluster cluster, Topic topic, ReplicaChecker replicas) {
         cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, OFFSETS_PARTITION_COUNT, Map.of());
         TransactionChecker checker = new TransactionChecker();

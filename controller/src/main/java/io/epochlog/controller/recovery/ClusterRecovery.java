@@ -80,7 +80,8 @@ public final class ClusterRecovery {
     }
 
     private static void replayEntry(ControllerState state, Map.Entry<Long, ByteBuffer> entry) {
-        state.replayRecords(entry.getKey(), LogEntry.decodeEntry(entry.getValue()).records());
+        state.replayRecords(
+                entry.getKey(), LogEntry.decodeEntry(entry.getValue()).records());
     }
 
     /** Any thread may call this. The result fails with {@link OperatorException} if the recovery is not possible now. */

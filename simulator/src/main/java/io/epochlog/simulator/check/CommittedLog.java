@@ -177,13 +177,17 @@ public final class CommittedLog {
 
     /** Checks that a leader whose epoch has started holds everything that was committed up to that epoch (P1). */
     public void checkLeader(int brokerId, PartitionLog log) {
-        if (log.getEndPosition().epoch() >= committedHistory.getLastEpoch() && findCommonEndOffset(log) < endOffset) {
+        if (log.getEndPosition().epoch() >= committedHistory.getLastEpoch() && !isHeldBy(log)) {
             throw createViolation(
                     "P1",
                     "leader=" + brokerId + " with history="
                             + log.getEpochHistory().getEntries() + " and logEndOffset=" + log.getLogEndOffset()
                             + " lacks records committed up to offset=" + endOffset);
         }
+    }
+
+    public boolean isHeldBy(PartitionLog log) {
+        return findCommonEndOffset(log) >= endOffset;
     }
 
     /** Forgets what the leader of a forced election lacks. The operator has accepted that loss. */
