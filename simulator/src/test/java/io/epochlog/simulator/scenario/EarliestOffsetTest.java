@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leader A expires offsets 0 to 9, and no later leader serves them. */
 final class EarliestOffsetTest {
@@ -157,21 +158,34 @@ final class EarliestOffsetTest {
 
     @Test
     void expiryHoldsAfterAPowerLossAndAClusterRecovery() {
+        assertThat(listEarliestOffsetAfterRecovery(Set.of())).isEqualTo("offset=10");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void expiryThatOnlyALostLeaderSyncedHoldsAfterAClusterRecovery() {
+        assertThat(Scenario.runSetUp(() -> listEarliestOffsetAfterRecovery(Set.of(A))))
+                .isEqualTo("offset=10");
+    }
+
+    private String listEarliestOffsetAfterRecovery(Set<Integer> lostBrokerIds) {
         List<Integer> brokerIds = List.of(A, B, C, Scenario.D, 4);
+        List<Integer> survivorIds = brokerIds.stream()
+                .filter(brokerId -> !lostBrokerIds.contains(brokerId))
+                .toList();
         scenario.runForMs(RETENTION_MS - 500);
-        brokerIds.forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 2_000));
+        survivorIds.forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 2_000));
         List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 2_000));
         waitForExpiry();
         brokerIds.forEach(brokerId -> scenario.getNode(brokerId).losePower());
         scenario.cluster.restoreControllers(Map.of());
-        brokerIds.forEach(scenario.cluster::startNode);
-        scenario.waitUntil(scenario.cluster.startRecovery(101, Set.of(), 10_000)::isDone);
+        survivorIds.forEach(scenario.cluster::startNode);
+        scenario.waitUntil(scenario.cluster.startRecovery(101, lostBrokerIds, 10_000)::isDone);
         scenario.cluster.endRecovery();
         scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0
                 && scenario.getState().leader() != null
                 && scenario.isEpochCommitted(scenario.getLeaderId(), Scenario.PARTITION_ID));
-
-        assertThat(listEarliestOffset(scenario.getLeaderId())).isEqualTo("offset=10");
+        return listEarliestOffset(scenario.getLeaderId());
     }
 
     /** A leader before 0.4.0 commits no expiry, and sends it to its followers first. */
