@@ -1,6 +1,7 @@
 package io.epochlog.simulator;
 
 import io.epochlog.controller.client.RegistrationException;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -112,7 +113,7 @@ final class ForcedElectionFault {
                     if (!(reply instanceof ControllerReply.Failure)) {
                         scheduleStep(0, () -> handleElection(replicas, survivorId, failedIds));
                     } else if (attemptCount > 1) {
-                        declareReplacedProcessesStopped(survivorId);
+                        declareReplacedProcessesStopped(cluster, survivorId);
                         scheduleStep(0, () -> requestElection(replicas, survivorId, attemptCount - 1));
                     }
                 }));
@@ -139,10 +140,12 @@ final class ForcedElectionFault {
     }
 
     /** The declaration is true, because each broker has one machine. */
-    private void declareReplacedProcessesStopped(int senderId) {
-        cluster.getImage()
-                .getBrokers()
-                .forEach(broker -> sendRequest(senderId, new ControllerRequest.DeclareStopped(broker.identity())));
+    static void declareReplacedProcessesStopped(SimulatedCluster cluster, int senderId) {
+        for (BrokerState broker : cluster.getImage().getBrokers()) {
+            ControllerRequest request = new ControllerRequest.DeclareStopped(broker.identity());
+            cluster.sendRequest(
+                    senderId, request, reply -> cluster.getTimeline().recordEvent(null, request + ": " + reply));
+        }
     }
 
     /** If it returns and then times out, it is removed while it still runs, and exits when it learns of that. */

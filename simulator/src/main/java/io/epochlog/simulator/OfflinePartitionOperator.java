@@ -14,6 +14,9 @@ import java.util.Objects;
  * election. This operator forces it only if an earlier one can have emptied the second log, and only if it exempts no record from the checks.
  */
 record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker) {
+    /** Longer than the declarations take to commit. */
+    private static final long DECLARATION_DELAY_MS = 1_000;
+
     void checkPartition(PartitionId partitionId) {
         PartitionState state = Objects.requireNonNull(cluster.getImage().findPartition(partitionId));
         if (state.leader() != null || !state.hasRecoveredMember() || state.lastForcedEpoch() < 0) {
@@ -27,12 +30,17 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 .filter(broker -> broker.node().getController().isLogLost(partitionId))
                 .count();
         if (lostLogCount >= 2 && isHighestLogComplete(partitionId, brokers)) {
-            cluster.sendRequest(
-                    brokers.getFirst().getBrokerId(),
-                    new ControllerRequest.ForceElection(partitionId, -1),
-                    reply -> cluster.getTimeline()
-                            .recordEvent(partitionId, "forced election after a recovery: " + reply));
+            int senderId = brokers.getFirst().getBrokerId();
+            ForcedElectionFault.declareReplacedProcessesStopped(cluster, senderId);
+            cluster.getSimulation().scheduleMs(DECLARATION_DELAY_MS, () -> forceElection(partitionId, senderId));
         }
+    }
+
+    private void forceElection(PartitionId partitionId, int senderId) {
+        cluster.sendRequest(
+                senderId,
+                new ControllerRequest.ForceElection(partitionId, -1),
+                reply -> cluster.getTimeline().recordEvent(partitionId, "forced election after a recovery: " + reply));
     }
 
     private boolean isHighestLogComplete(PartitionId partitionId, List<SimulatedBroker> brokers) {
