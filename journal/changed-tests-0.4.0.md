@@ -53,3 +53,22 @@ Another model, which wrote none of these, read them up to `15996f72`.
 | `c05ca372`, `ConsumerGroupTest` | As strict: the same condition, read from the coordinator's replica, and the committed epoch is still compared |
 | `6a262340` | Right. It stores only a log start that the controller has committed, so it skips no readable record. A position at exactly the first offset also counts as the deleted topic's, so such a consumer gets no `OFFSET_OUT_OF_RANGE` for deleted records |
 | `ExpiryDelay` | Safe, because it only delays. **One defect:** a repair deadline that had passed stayed in force until an expiry without damage was due, so the next damaged batch did not wait. [A repair](evidence-repair.md) has replaced the class |
+
+It then read the changes that followed, some before they reached main.
+
+| Change | Verdict |
+|---|---|
+| `PrunedEpochScenarioTest`: the elected leader no longer meets a pruned lineage | **Weakened.** This guarded a P1 fix, and earlier releases have left such lineages. With every leader cutting at its high watermark, all 60 tests of lineages and forced elections passed. A new case of `ElectionHazardsTest` fails then (run) |
+| Its forced leaders | As strict: a case with an old disk keeps the pruned path and its exact quarantine |
+| `jumpOfAllClocksBeforeARestartDeletesNothingEarly` waits 2 s longer at version 3; two tests of stamps first finalize the upgrade | Weaker for promptness before a finalization, by design: ages then count from the election. The earliest bounds are unchanged |
+| `DeletionChecker`, `FirstVersionRetentionTest` | Stricter: two wrong clocks excuse nothing before the retention time |
+| `R11_AGE_BY_OWN_CLOCK` also trusts stamps | It replaces a patch of deleted code, and still needs two defects |
+| `ClockJump` left the released formats | Justified: only a file had it, which this release neither reads nor writes |
+| `OfflinePartitionOperator` forces an election | Weaker for progress, in one documented case. It requires a log with every committed record, so no safety check is relaxed |
+| `RecoveryWithoutCopyTest` accepts a later `lastForcedEpoch` | As strict: the exact gap and quarantine replace the equality |
+| Every 16th seed forces elections, in an open transaction | Stricter for transactions. Those seeds have no groups that commit without one |
+| `MetadataRollbackTest`: two expected failures pass | Stricter: disjoint blocks of IDs; the refusal, no leader meanwhile, and all records afterwards |
+| A successor starts one offset higher; `FirstOffsetsTest` expects a refusal before the finalization | As strict: exact values, and the deleted topic's end remains a tested position |
+| `PartialFailureCheck` finalizes a recovered cluster before it creates a topic | The same limits. Slow links and brokers below version 4 now run only without a recovery |
+| Listings expect an error where they expected an omission, and `NOT_COORDINATOR` | Stricter, and exact |
+| `DataCompatibilityTest` repeats `cluster verify` | As strict: only after an incomplete comparison during a pass, and it still requires success |

@@ -5,6 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -19,6 +20,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** H11 to H16: ISR changes and elections. */
 final class ElectionHazardsTest {
+    /** P1: the leader of the forced epoch 2 has lost its disk before any follower joined it. Only a forced leader cuts at its high watermark. */
+    @Test
+    void electedLeaderOlderThanAPrunedLineageKeepsRecordsAboveItsHighWatermark() {
+        ScriptedScenario scenario = new ScriptedScenario();
+        scenario.startBroker(A, "1:[0,5)", 3);
+        scenario.startBroker(B, "1:[0,5)", 3);
+        scenario.controller.setLastForcedEpoch(2);
+        scenario.controller.pruneLineage(new LineageEntry(100, 5, 99));
+
+        scenario.electLeader(101, A, B);
+
+        scenario.awaitLog("1:[0,5) 101:[5,5)", A, B);
+        assertThat(scenario.getNode(A).getMetrics().getCount("pruned_epoch_lookups_total"))
+                .isPositive();
+    }
+
     @Test
     void h11FollowerJoinsOnlyWithTheEpochStart() {
         ScriptedScenario scenario = new ScriptedScenario();

@@ -47,6 +47,7 @@ final class ScriptedController {
     private MetadataImage image = MetadataImage.EMPTY;
     private boolean holdingProposals;
     private int lastForcedEpoch = -1;
+    private @Nullable LineageEntry lastStartOfPrunedLineage;
 
     ScriptedController(Simulation simulation, int partitionCount) {
         this.simulation = simulation;
@@ -112,7 +113,7 @@ final class ScriptedController {
                             epoch,
                             version,
                             isr,
-                            null,
+                            lastStartOfPrunedLineage,
                             lastForcedEpoch,
                             -1,
                             minLogStartOffsets.getOrDefault(partitionId, 0L),
@@ -124,6 +125,11 @@ final class ScriptedController {
     /** Takes effect with the next election. */
     void setLastForcedEpoch(int epoch) {
         lastForcedEpoch = epoch;
+    }
+
+    /** Takes effect with the next election. Releases before 0.4.0 also pruned a lineage while a replica was absent. */
+    void pruneLineage(LineageEntry lastStart) {
+        lastStartOfPrunedLineage = lastStart;
     }
 
     /** Keeps the broker's image as it is. */
@@ -233,6 +239,13 @@ final class ScriptedController {
         public void sendRequest(ControllerRequest request, long timeoutMs, Consumer<ControllerReply> callback) {
             if (request instanceof ControllerRequest.AllocateProducerIds) {
                 // Each broker asks at its start, but a scenario's clients choose their own IDs.
+                return;
+            }
+            if (request instanceof ControllerRequest.GetLineage lookup && lastStartOfPrunedLineage != null) {
+                loop.execute(() -> callback.accept(
+                        lookup.epoch() == ControllerRequest.GetLineage.RETAINED_ANCESTORS
+                                ? new ControllerReply.Lineage(List.of())
+                                : new ControllerReply.PrunedLineage(-1)));
                 return;
             }
             if (request instanceof ControllerRequest.ExpireRecords) {
