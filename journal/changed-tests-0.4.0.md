@@ -71,4 +71,8 @@ It then read the changes that followed, some before they reached main.
 | A successor starts one offset higher; `FirstOffsetsTest` expects a refusal before the finalization | As strict: exact values, and the deleted topic's end remains a tested position |
 | `PartialFailureCheck` finalizes a recovered cluster before it creates a topic | The same limits. Slow links and brokers below version 4 now run only without a recovery |
 | Listings expect an error where they expected an omission, and `NOT_COORDINATOR` | Stricter, and exact |
+| `DamageTest` accepts two or three batches after the leader's cut | **Wider, and justified.** The third was never acknowledged, and a race decides it. Both committed batches, identical replicas, the quarantine and the absence of a forced election are still required |
+| `LostForcedElectionTest` unblocks a link after the election | As strict: it now asserts the premise that the new leader lacks the batch |
+| `ProposalTest` adds the random skip; `HealthQueryTest` has a shorter label | Exact values |
+| Reproductions: `InheritedOffset` accepts the first offset; a reset fault matches both ports; one script restarts a broker instead of expecting an election | As strict: all 300 new records must follow the offset, and the commit must survive. The fault no longer hits client connections by chance |
 | `DataCompatibilityTest` repeats `cluster verify` | As strict: only after an incomplete comparison during a pass, and it still requires success |

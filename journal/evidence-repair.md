@@ -17,6 +17,7 @@ so retention waits for one round of requests. It refuses a snapshot that has los
 A corrected bit counts as damage too: its digest proves a retry but no reuse of a sequence, so each later batch of a KafkaJS producer would fail.
 
 **Tests.** Seven of the nine cases of `EvidenceRepairTest` fail without the change. The other two require the drop when no replica has the evidence.
+2,000 seeds from 530000001, each with retention, deleted files, bit flips, kills and delays, had no failure. They were not run without the change.
 
 **Remaining.** A full disk runs no repair, so it drops at once. The repair does not wait for a replica that is down, and does not merge two affected snapshots.
 The checkpoint during a store's recovery precedes all repairs.
