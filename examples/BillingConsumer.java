@@ -191,8 +191,10 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
     /** Seeking with the epoch makes the client validate the position with the leader before it fetches. */
     private void seekToStoredPositions(Collection<TopicPartition> partitions) {
         try {
+            // Offset 0 would get no error if a recreated topic's first records expired before the first charge.
+            Map<TopicPartition, Long> earliestOffsets = consumer.beginningOffsets(partitions);
             for (TopicPartition partition : partitions) {
-                positions.put(partition, loadPosition(partition));
+                positions.put(partition, loadPosition(partition, earliestOffsets.get(partition)));
                 consumer.seek(partition, positions.get(partition));
             }
             database.commit();
@@ -258,9 +260,12 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         consumer.commitAsync(Map.of(partition, position), null);
     }
 
-    private OffsetAndMetadata loadPosition(TopicPartition partition) throws SQLException {
+    private OffsetAndMetadata loadPosition(TopicPartition partition, long earliestOffset) throws SQLException {
         executeUpdate(
-                "INSERT INTO positions VALUES (?, ?, 0, -1) ON CONFLICT DO NOTHING", topicId, partition.partition());
+                "INSERT INTO positions VALUES (?, ?, ?, -1) ON CONFLICT DO NOTHING",
+                topicId,
+                partition.partition(),
+                earliestOffset);
         try (PreparedStatement query = database.prepareStatement(
                 "SELECT next_offset, leader_epoch FROM positions WHERE topic_id = ? AND partition_index = ?")) {
             query.setString(1, topicId);
