@@ -65,9 +65,10 @@ in the one case with a debug log, followed a batch that the client had numbered 
 
 ## Exemptions
 
-- A transactional producer may fail, and is then replaced. KafkaJS's transactions got `INVALID_RECORD` in four histories; this was not diagnosed.
+- A transactional producer may fail, and is then replaced. KafkaJS's transactions got `INVALID_RECORD` in four histories. Its retries have new timestamps, which
+  counted above producer epoch 0, on the wrong assumption that KafkaJS never leaves it. They no longer count in a transaction (`TransactionPartitionHazardsTest`).
 - kafka-python's transactional calls hung after broker failures, so they have a timeout of 12 s. By its source, it drops the request if
-  connecting to the coordinator raises an exception.
+  connecting to the coordinator raises an exception. With default settings and one killed broker, four of four producers logged that exception and hung.
 - On 15ae7c22, one librdkafka abort without a flush took 60 s after leader changes, until its batches timed out. This was not diagnosed.
 - A transaction with an unknown outcome counts as committed if the final read has any of its records.
 - Groups may receive a record again. Only the Java readers compare whole values.

@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 
 /**
  * What a log holds of a received batch's records. Two records are <em>equal</em> if they have the same producer epoch,
- * sequence, key, value and headers, and above epoch 0 the same timestamp. KafkaJS, which sets new timestamps for each
- * retry, never leaves epoch 0. For a client that is known to keep its timestamps, they count in epoch 0 too.
+ * sequence, key, value and headers, and above epoch 0 the same timestamp unless they are transactional. KafkaJS, which sets new
+ * timestamps for each retry, leaves epoch 0 only in transactions. For a client that is known to keep its timestamps, they always count.
  */
 public sealed interface BatchMatch {
     /**

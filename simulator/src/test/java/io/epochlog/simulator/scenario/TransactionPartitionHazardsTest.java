@@ -40,6 +40,27 @@ final class TransactionPartitionHazardsTest {
         assertThat(producer.scenario.getLog(A).getLogEndOffset()).isEqualTo(2);
     }
 
+    /** KafkaJS sets new timestamps for each retry, and every later instance of its transactional ID has an epoch above 0. */
+    @Test
+    void retryWithNewTimestampIsDuplicateOnlyWithinItsTransaction() {
+        TransactionScenario producer = startProducer(1);
+        producer.initProducer();
+        assertThat(producer.requests.epoch()).isPositive();
+        producer.writeValue(0, "charge");
+
+        producer.timestampMs++;
+        assertThat(producer.sendValue(0, "charge").receiveProduceResult()).isEqualTo("offset=0");
+        producer.endTransaction(false);
+
+        producer.timestampMs++;
+        producer.beginTransaction();
+        KafkaTestClient client = producer.sendValue(0, "charge");
+        assertThat(client.receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
+        assertThat(producer.resendValue(client, 0, "charge")).isEqualTo("offset=2");
+        producer.endTransaction(true);
+        assertThat(producer.readCommitted(0)).containsExactly("charge");
+    }
+
     @Test
     void verificationHoldsNoOtherProducer() {
         TransactionScenario producer = startProducer(2);

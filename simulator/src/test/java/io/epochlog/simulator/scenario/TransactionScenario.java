@@ -42,6 +42,7 @@ final class TransactionScenario {
 
     final ClusterScenario scenario;
     TransactionRequests requests = TransactionRequests.createUninitialized("processor", GROUP_ID, Scenario.TOPIC_NAME);
+    long timestampMs;
     private final int protocolVersion;
 
     TransactionScenario(int protocolVersion, NodeSettings settings) {
@@ -122,7 +123,7 @@ final class TransactionScenario {
                                 requests.epoch(),
                                 sequence,
                                 Stream.of(values)
-                                        .map(value -> new SimpleRecord(0, Utils.utf8(value)))
+                                        .map(value -> new SimpleRecord(timestampMs, Utils.utf8(value)))
                                         .toArray(SimpleRecord[]::new))),
                 protocolVersion == 1 ? 10 : 12);
     }

@@ -227,10 +227,9 @@ final class BatchMatcher {
 
     /** Notes that the producer can have had older batches, whose timestamps were at most {@code maxTimestampMs}. */
     void addUnlistedBatches(long maxTimestampMs) {
-        // In epoch 0, a retry can have new timestamps.
         ambiguous |= !originalPassed
                 && (lowerEpochBatchCount == 0 || answeredOffset < 0)
-                && (received.epoch() == 0 || maxTimestampMs >= minTimestampMs);
+                && (mayHaveNewTimestamps() || maxTimestampMs >= minTimestampMs);
         // An unlisted predecessor is no gap before a deleted, answered batch that only the cache still holds.
         previousMayBeSuccessor &= previous == null || previous.getEndOffset() > answeredOffset;
     }
@@ -310,7 +309,7 @@ final class BatchMatcher {
         RecordComparison comparison = compareRecords(storedBatch, indexShift);
         BitSet possibleRetries =
                 timestampEvidence == TimestampEvidence.DECLARED ? comparison.identical() : comparison.sameContent();
-        BitSet matches = received.epoch() == 0 ? possibleRetries : comparison.identical();
+        BitSet matches = mayHaveNewTimestamps() ? possibleRetries : comparison.identical();
         sequenceReused |= possibleRetries.cardinality() < stored.countSharedSequences(received);
         if (!matches.equals(possibleRetries)) {
             otherTimestampOffset = Math.max(otherTimestampOffset, stored.baseOffset());
@@ -366,6 +365,11 @@ final class BatchMatcher {
         RecordComparison comparison = RecordComparison.compareRecords(batch, storedBatch, indexShift);
         decodedBytes += comparison.decodedBytes();
         return comparison;
+    }
+
+    /** KafkaJS sets new timestamps for each retry. Only a transactional ID takes it above epoch 0. */
+    private boolean mayHaveNewTimestamps() {
+        return received.epoch() == 0 || isTransactional();
     }
 
     private boolean isTransactional() {
