@@ -2,7 +2,6 @@ package io.epochlog.kafka.operator;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
@@ -43,7 +42,6 @@ public sealed interface OperatorRequest {
 
     /** No process of the broker before {@code successor} still runs. Answered with {@code Success}. */
     @WireTag(540)
-    @Since(4)
     record DeclareStopped(BrokerIncarnation successor) implements OperatorRequest {}
 
     /** R9; a {@code brokerId} of -1 selects the live replica with the highest position. Answered with {@code Success}. */

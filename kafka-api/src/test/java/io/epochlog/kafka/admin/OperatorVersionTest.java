@@ -10,6 +10,7 @@ import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.codec.Since;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -29,6 +30,14 @@ class OperatorVersionTest {
     void markBrokerSlow() {
         cluster.controller.commitRecords(List.of(new MetadataRecord.PutBroker(
                 cluster.controller.image.findBroker(2).withSlow(true))));
+    }
+
+    @Test
+    void everyRequestExistsInTheVersionInWhichRequestsAreEncoded() {
+        assertThat(OperatorRequest.class.getPermittedSubclasses())
+                .noneMatch(type -> type.isAnnotationPresent(Since.class))
+                .flatExtracting(type -> List.of(type.getRecordComponents()))
+                .noneMatch(component -> component.isAnnotationPresent(Since.class));
     }
 
     @Test

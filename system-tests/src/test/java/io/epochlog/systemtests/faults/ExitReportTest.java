@@ -32,6 +32,12 @@ class ExitReportTest {
         }
         cluster.resumeNode(1);
         cluster.startNode(0);
+
+        assertThat(fixture.runCommandInJvm("broker", "declare-stopped", "0")
+                        .assertSuccess()
+                        .output())
+                .startsWith("Declared the processes of broker 0 before incarnation ");
+        waitForLogText(cluster.getControllers(), "were declared stopped");
     }
 
     private void waitForLogText(List<NodeSpec> nodes, String text) throws Exception {
