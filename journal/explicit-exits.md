@@ -29,3 +29,16 @@ broker, so a later range displaces an earlier one, which at worst costs a declar
 
 **Weak test.** The mutation `UNREACHABLE_ISR_COUNTS_AS_FENCED` was detected by one of 300 seeds, and only through a refused batch.
 The campaign has no replacement processes; `WriteFencingTest` has.
+
+## Recovery elections beside a running ISR
+
+Processes on copied disks could replace every member of an ISR that had lost the controllers, and elect a leader while that ISR acknowledged writes.
+
+| Option | Result |
+|---|---|
+| Every election needs the evidence above | Not built: a site's power loss would need `declare-stopped` |
+| Compare the peer endpoint | Misses an address that is assigned to another host |
+| **Compare the peer endpoint and a hash of `/etc/machine-id`** | Chosen. A successor on the same host and port excludes a running predecessor |
+
+The model now has four incarnations. Ignoring moves fails, and so does forgetting a move at the next restart on the new host.
+A clone with the same address and machine ID equals a reboot. Containers without a machine ID are compared by address alone.

@@ -61,6 +61,7 @@ final class BrokerMembership {
         BrokerIncarnation identity = new BrokerIncarnation(brokerId, lastIncarnation + 1);
         BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);
         IncarnationRange endedRange = exits.assessRegistration(state, identity, message);
+        long movedIncarnation = ExitEvidence.findMovedIncarnation(state, identity, message, endedRange);
         boolean decommissioning = evidence != null && evidence.decommissioning();
         boolean sameProcess =
                 evidence != null && evidence.registration().processId().equals(message.processId());
@@ -74,10 +75,13 @@ final class BrokerMembership {
                                 message.processId(),
                                 message.sequence(),
                                 report.directoryId(),
-                                Credibility.findFirstProvenIncarnation(evidence, identity, report)),
+                                Credibility.findFirstProvenIncarnation(evidence, identity, report),
+                                message.hostId()),
                         losses,
                         false,
-                        decommissioning)));
+                        decommissioning,
+                        null,
+                        movedIncarnation)));
         exits.recordRange(batch, brokerId, endedRange);
         batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
         batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));

@@ -1,5 +1,8 @@
 package io.epochlog.controller;
 
+import java.util.List;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord;
@@ -60,6 +63,41 @@ final class ExitEvidence {
                 : range;
     }
 
+    /**
+     * Returns {@link BrokerEvidence#movedIncarnation} once {@code successor} has registered, given the result of {@link
+     * #assessRegistration}. Only one process can listen on a port, so a successor on the same host and endpoint has no running predecessor there.
+     */
+    static long findMovedIncarnation(
+            ControllerState state, BrokerIncarnation successor, BrokerMessage.Register message, IncarnationRange endedRange) {
+        BrokerState previous = state.getImage().findBroker(successor.brokerId());
+        if (previous == null || state.getImage().getFeatureVersion() < FeatureVersion.V4) {
+            return 0;
+        }
+        BrokerEvidence evidence = state.getEvidence(successor.brokerId());
+        String hostId = evidence.registration().hostId();
+        boolean sameHost = previous.profile().peerEndpoint().equals(message.profile().peerEndpoint())
+                && (hostId == null || hostId.equals(message.hostId()));
+        return sameHost || endedRange.containsIncarnation(previous.identity().incarnation())
+                ? evidence.movedIncarnation()
+                : successor.incarnation();
+    }
+
+    /**
+     * R8: returns the brokers whose earlier processes can still form the partition's ISR on other hosts, or an empty list if they
+     * cannot. Leaders serve without the controllers, so the reports of successors on copied disks would miss that ISR's later writes.
+     */
+    static List<Integer> listMovedMemberIds(ControllerState state, PartitionState partition) {
+        boolean isrUnknown = partition.hasRecoveredMember() || partition.isIsrUnknown();
+        List<Integer> movedIds = partition.replicas().stream()
+                .filter(brokerId -> {
+                    BrokerIncarnation member = partition.findIsrMember(brokerId);
+                    long movedIncarnation = state.getEvidence(brokerId).movedIncarnation();
+                    return member == null ? isrUnknown && movedIncarnation > 0 : movedIncarnation > member.incarnation();
+                })
+                .toList();
+        return movedIds.size() >= (isrUnknown ? 2 : partition.isr().size()) ? movedIds : List.of();
+    }
+
     /** The operator's statement that no incarnation before {@code successor} runs. */
     void declareStopped(WriteBatch batch, BrokerIncarnation successor) {
         BrokerIncarnation latest = RequestException.requireBroker(batch.getImage(), successor.brokerId())
@@ -69,6 +107,10 @@ final class ExitEvidence {
                     ControllerError.INVALID_REQUEST, "the latest incarnation is " + latest + ", not " + successor);
         }
         recordRange(batch, successor.brokerId(), new IncarnationRange(0, successor.incarnation()));
+        BrokerEvidence evidence = batch.getState().getEvidence(successor.brokerId());
+        if (evidence.movedIncarnation() <= successor.incarnation()) {
+            batch.addRecord(new ControllerRecord.PutEvidence(successor.brokerId(), evidence.withMovedIncarnation(0)));
+        }
         batch.addCommitCallback(() -> LOG.warn("The processes before broker {} were declared stopped", successor));
     }
 

@@ -41,6 +41,7 @@ final class RecoveryElections {
     private final Map<PartitionId, Map<Integer, Report>> reports = new HashMap<>();
     private final Map<PartitionId, Map<Integer, IncompleteLog>> incompleteLogs = new HashMap<>();
     private final Set<PartitionId> ambiguousPartitionIds = new HashSet<>();
+    private final Set<List<Integer>> loggedMovedBrokerIds = new HashSet<>();
 
     RecoveryElections(LeaderElections elections) {
         this.elections = elections;
@@ -88,6 +89,11 @@ final class RecoveryElections {
                         .isEmpty()
                 && (isDecidable(batch.getState(), partitionId, partition, validReports)
                         || isDecidableAfterRecovery(batch.getState(), partition, validReports))) {
+            List<Integer> movedIds = ExitEvidence.listMovedMemberIds(batch.getState(), partition);
+            if (!movedIds.isEmpty()) {
+                logMovedMembers(partitionId, movedIds);
+                return;
+            }
             if (validReports.stream()
                     .anyMatch(report -> mayFollowLostForcedElection(
                             partition, batch.getState().getLineage(partitionId), report, validReports))) {
@@ -103,6 +109,15 @@ final class RecoveryElections {
                     partitionId,
                     selectHighest(batch, partition, candidates),
                     selectKind(batch.getState(), partitionId, partition, validReports));
+        }
+    }
+
+    private void logMovedMembers(PartitionId partitionId, List<Integer> brokerIds) {
+        if (loggedMovedBrokerIds.add(brokerIds)) {
+            LOG.error(
+                    "Electing no leader for partition={} and others of brokerIds={}: those brokers have restarted on other hosts, and their earlier processes may still acknowledge writes; make sure that they are stopped, and run 'epochlog broker declare-stopped'",
+                    partitionId,
+                    brokerIds);
         }
     }
 
@@ -388,6 +403,9 @@ final class RecoveryElections {
         Set<PartitionId> leaderless = state.getPartitionIndex().leaderless();
         incompleteLogs.keySet().retainAll(leaderless);
         ambiguousPartitionIds.retainAll(leaderless);
+        if (leaderless.isEmpty()) {
+            loggedMovedBrokerIds.clear();
+        }
         if (reports.size() > leaderless.size()) {
             reports.keySet().removeIf(partitionId -> !leaderless.contains(partitionId));
         }

@@ -130,6 +130,33 @@ class WriteFencingTest {
     }
 
     @Test
+    void copiesOfEveryRunningMemberElectNoLeaderUntilOneIsDeclaredStopped() {
+        isolateBrokers(1, 2, 3);
+        List.of(1, 2, 3).forEach(this::startCopy);
+        cluster.runForMs(5_000);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(-1);
+        restartControllers();
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(-1);
+
+        cluster.getBroker(2).node.killWithWatchdog();
+        cluster.sendRequest(
+                new ControllerRequest.DeclareStopped(cluster.getImage().findBroker(2).identity()));
+
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) != -1);
+    }
+
+    @Test
+    void copiesElectALeaderIfOneMemberHasReportedItsExit() {
+        cluster.killBrokers(2);
+        isolateBrokers(1, 3);
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == -1);
+
+        List.of(1, 2, 3).forEach(this::startCopy);
+
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) != -1);
+    }
+
+    @Test
     void reportedExitFencesAlsoAfterControllersRestart() {
         cluster.killBrokers(1, 2, 3);
         restartControllers();
@@ -212,13 +239,17 @@ class WriteFencingTest {
 
     private void replaceIsolatedMemberWithCopy() {
         isolateBrokers(1, 2, 3);
-        TestBroker original = cluster.getBroker(1);
-        TestBroker replacement = cluster.getBroker(1 + AliasedNetwork.DUPLICATE_OFFSET);
+        startCopy(1);
+    }
+
+    private void startCopy(int brokerId) {
+        TestBroker original = cluster.getBroker(brokerId);
+        TestBroker replacement = cluster.getBroker(brokerId + AliasedNetwork.DUPLICATE_OFFSET);
         replacement.clusterId = original.clusterId;
         replacement.directoryId = original.directoryId;
         replacement.walPosition = original.walPosition;
         replacement.metadataIndex = original.metadataIndex;
-        cluster.startBrokers(1 + AliasedNetwork.DUPLICATE_OFFSET);
+        cluster.startBrokers(brokerId + AliasedNetwork.DUPLICATE_OFFSET);
     }
 
     private void restartControllers() {

@@ -1,5 +1,6 @@
 package io.epochlog.testkit;
 
+import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.disk.ProofFile;
@@ -32,8 +33,8 @@ public final class SimulatedNode {
     private final SplittableRandom random;
     private final SimulatedDisk disk;
     private final InMemoryMetrics metrics = new InMemoryMetrics();
-    private Map<String, ProofFile> proofFiles = new HashMap<>();
-    private Map<String, ProofFile> otherHostProofFiles = new HashMap<>();
+    private Host host = new Host("first", new HashMap<>());
+    private Host otherHost = new Host("second", new HashMap<>());
     private @Nullable SimulatedProcess process;
     private @Nullable Endpoint endpoint;
     private Runnable stopListener = () -> {};
@@ -65,7 +66,7 @@ public final class SimulatedNode {
                 started.getStateLoop(),
                 started::startLoop,
                 disk,
-                storeName -> proofFiles.computeIfAbsent(storeName, _ -> new SimulatedProofFile()),
+                host,
                 started,
                 processRandom,
                 metrics);
@@ -89,21 +90,21 @@ public final class SimulatedNode {
     public void losePower() {
         powered = false;
         disk.losePower();
-        proofFiles.clear();
+        host.proofFiles().clear();
         stopProcess();
     }
 
     /** Like {@link #kill}, but the proof files are lost. */
     public void reboot() {
-        proofFiles.clear();
+        host.proofFiles().clear();
         kill();
     }
 
     /** Ends the process, and attaches the disk to the other of two hosts. Each host keeps its proof files. */
     public void moveToOtherHost() {
-        Map<String, ProofFile> previousFiles = proofFiles;
-        proofFiles = otherHostProofFiles;
-        otherHostProofFiles = previousFiles;
+        Host previousHost = host;
+        host = otherHost;
+        otherHost = previousHost;
         kill();
     }
 
@@ -227,6 +228,18 @@ public final class SimulatedNode {
             stopped.stop();
             simulation.getNetwork().handleProcessStop(stopped, powered);
             stopListener.run();
+        }
+    }
+
+    private record Host(String hostId, Map<String, ProofFile> proofFiles) implements ProofDirectory {
+        @Override
+        public ProofFile openFile(String storeName) {
+            return proofFiles.computeIfAbsent(storeName, _ -> new SimulatedProofFile());
+        }
+
+        @Override
+        public String getHostId() {
+            return hostId;
         }
     }
 }

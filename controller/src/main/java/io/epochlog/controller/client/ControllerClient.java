@@ -334,7 +334,7 @@ public final class ControllerClient implements ControllerChannel {
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
-                    processId, sequence, links.getStatedIncarnation(), profile, attempt.report(), wasRegistered));
+                    processId, sequence, links.getStatedIncarnation(), profile, attempt.report(), wasRegistered, runtime.proofDirectory().getHostId()));
         }
     }
 

@@ -45,6 +45,7 @@ public sealed interface BrokerMessage {
      * @param previousIncarnation from the latest {@code Status}. A registration is a compare-and-set on it, so that a
      *     delayed message of a process that has ended cannot replace its successor.
      * @param wasRegistered whether this process has acted as an earlier incarnation, which it has given up
+     * @param hostId see {@link io.epochlog.runtime.disk.ProofDirectory#getHostId}
      */
     @WireTag(2)
     record Register(
@@ -53,12 +54,13 @@ public sealed interface BrokerMessage {
             long previousIncarnation,
             BrokerProfile profile,
             DiskReport report,
-            @Since(4) boolean wasRegistered)
+            @Since(4) boolean wasRegistered,
+@Since(4) @Nullable String hostId)
             implements BrokerMessage {
         /** Creates the first registration of a process. */
         public Register(
                 UUID processId, int sequence, long previousIncarnation, BrokerProfile profile, DiskReport report) {
-            this(processId, sequence, previousIncarnation, profile, report, false);
+            this(processId, sequence, previousIncarnation, profile, report, false, null);
         }
     }
 

@@ -16,27 +16,33 @@ import org.jspecify.annotations.Nullable;
  * @param losses the evidence for R8
  * @param declaredLost whether an operator declared the latest incarnation lost
  * @param endedIncarnations incarnations that are proven or declared to acknowledge no more writes
+ * @param movedIncarnation the latest incarnation that began on another host than a predecessor that may still run, or 0
  */
 public record BrokerEvidence(
         Registration registration,
         Losses losses,
         boolean declaredLost,
         boolean decommissioning,
-        @Since(4) @Nullable IncarnationRange endedIncarnations) {
+        @Since(4) @Nullable IncarnationRange endedIncarnations,
+@Since(4) long movedIncarnation) {
     public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
-        this(registration, losses, declaredLost, decommissioning, null);
+        this(registration, losses, declaredLost, decommissioning, null, 0);
     }
 
     public BrokerEvidence withEndedIncarnations(IncarnationRange value) {
-        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, value);
+        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, value, movedIncarnation);
+    }
+
+    public BrokerEvidence withMovedIncarnation(long value) {
+        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, endedIncarnations, value);
     }
 
     public BrokerEvidence withDeclaredLost(boolean value) {
-        return new BrokerEvidence(registration, losses, value, decommissioning, endedIncarnations);
+        return new BrokerEvidence(registration, losses, value, decommissioning, endedIncarnations, movedIncarnation);
     }
 
     public BrokerEvidence withDecommissioning(boolean value) {
-        return new BrokerEvidence(registration, losses, declaredLost, value, endedIncarnations);
+        return new BrokerEvidence(registration, losses, declaredLost, value, endedIncarnations, movedIncarnation);
     }
 
     /**
@@ -51,20 +57,22 @@ public record BrokerEvidence(
      * {@code processId} and {@code sequence} identify the message that created {@code incarnation}.
      *
      * @param firstProvenIncarnation the latest incarnation that began without proof. 0, as below feature version 4, stands for {@code incarnation}
+     * @param hostId null if it is unknown
      */
     public record Registration(
             long incarnation,
             UUID processId,
             int sequence,
             UUID directoryId,
-            @Since(4) long firstProvenIncarnation) {
+            @Since(4) long firstProvenIncarnation,
+@Since(4) @Nullable String hostId) {
         public Registration {
             firstProvenIncarnation = firstProvenIncarnation == 0 ? incarnation : firstProvenIncarnation;
         }
 
         /** Creates a registration without proof. */
         public Registration(long incarnation, UUID processId, int sequence, UUID directoryId) {
-            this(incarnation, processId, sequence, directoryId, incarnation);
+            this(incarnation, processId, sequence, directoryId, incarnation, null);
         }
     }
 

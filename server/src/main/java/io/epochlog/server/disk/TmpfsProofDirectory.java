@@ -26,11 +26,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 public final class TmpfsProofDirectory implements ProofDirectory, Closeable {
     private static final String LINK_SUFFIX = ".directory";
+    private static final Path MACHINE_ID_PATH = Path.of("/etc/machine-id");
     private static final long USER_ID = Linux.getUserId();
 
     private final Path directory;
     private final Path dataDirectory;
     private final String filePrefix;
+    private final String hostId = readHostId(MACHINE_ID_PATH);
     private final List<FileChannel> channels = new CopyOnWriteArrayList<>();
 
     /** Creates {@code directory} if it is absent. The caller holds the lock of {@code dataDirectory}. */
@@ -67,6 +69,20 @@ public final class TmpfsProofDirectory implements ProofDirectory, Closeable {
             return new LockedFile(path, channel);
         } catch (IOException failure) {
             throw describeFailure(failure);
+        }
+    }
+
+    @Override
+    public String getHostId() {
+        return hostId;
+    }
+
+    /** Returns a hash, because a machine ID is confidential, or an empty string if the file is unreadable, as in many containers. */
+    static String readHostId(Path machineIdPath) {
+        try {
+            return UUID.nameUUIDFromBytes(Files.readAllBytes(machineIdPath)).toString();
+        } catch (IOException _) {
+            return "";
         }
     }
 

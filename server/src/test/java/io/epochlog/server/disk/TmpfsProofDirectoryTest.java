@@ -48,6 +48,17 @@ final class TmpfsProofDirectoryTest {
     }
 
     @Test
+    void hostIdFollowsTheMachineIdWithoutRevealingIt() throws IOException {
+        Path path = dataDirectory.resolve("machine-id");
+        assertThat(TmpfsProofDirectory.readHostId(path)).isEmpty();
+
+        String hostId = TmpfsProofDirectory.readHostId(Files.writeString(path, "first"));
+
+        assertThat(TmpfsProofDirectory.readHostId(path)).isEqualTo(hostId).doesNotContain("first");
+        assertThat(TmpfsProofDirectory.readHostId(Files.writeString(path, "second"))).isNotEqualTo(hostId);
+    }
+
+    @Test
     void startDeletesOnlyTheFilesOfDeletedDataDirectories() throws IOException {
         writeProof(dataDirectory);
         String[] keptNames = proofDirectory.toFile().list();

@@ -153,6 +153,33 @@ final class MetadataRollbackTest {
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
     }
 
+    /** The controllers see the same if the earlier processes still run, and the addresses lead to copies of their disks. */
+    @Test
+    void isrThatRestartsOnOtherHostsAtTheSameAddressesWaitsForADeclaration() {
+        stopNodes(List.of(A, B, C), SimulatedNode::losePower);
+        stopNodes(List.of(A, B, C), SimulatedNode::moveToOtherHost);
+        startNodes(List.of(A, B, C));
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        stopNodes(scenario.cluster.listNodeIds(), SimulatedNode::losePower);
+        startNodes(scenario.cluster.listNodeIds());
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        scenario.declareStopped(A);
+        scenario.recoverBrokers();
+        assertThat(scenario.getHighWatermark(scenario.getLeaderId())).isEqualTo(3);
+    }
+
+    @Test
+    void oneMemberOnItsOwnHostFencesTheIsr() {
+        stopNodes(List.of(A, B, C), SimulatedNode::losePower);
+        stopNodes(List.of(A, B), SimulatedNode::moveToOtherHost);
+
+        startNodes(List.of(A, B, C));
+
+        assertThat(scenario.getHighWatermark(scenario.getLeaderId())).isEqualTo(3);
+    }
+
     @Test
     void producerIdsOfALostBlockAreNotAllocatedAgain() {
         Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
