@@ -35,8 +35,17 @@ no marker in 1.7 million elections under crashes and rolling reboots.
 | Every restart of all controllers counts | Not built: a crash of all processes would need `declare-lost` |
 | **Votes carry the suspicion, and the marker is the term's first entry** | Chosen |
 
-A stale file on a host that a controller left still matches its old disk (seed 179). Closing that needs peers to persist each other's run IDs.
-Brokers do not have this gap, because the controller compares the file with the last registration.
+A stale file on a host that a controller left still matches its old disk (seed 179). Brokers do not have this gap, because the
+controller compares the file with the last registration.
+
+| Option against stale files | Result |
+|---|---|
+| **Each unproven start increments a version, which the peers keep in their proof files** | Chosen. 50,000 seeds with moves in turn pass; without versions, seed 4,148 fails. It needs no disk format |
+| Compare the terms of the files | Not built: a crash during an election leaves different terms too |
+| A proof expires, and an unproven controller waits that long | Not built: it needs a timeout, and delays every reboot |
+| After any restart of all controllers, wait for two proven replicas | Not built: a sole proven member must lead at once |
+
+Controllers that left their hosts together remain undetectable (seed 7,889): their files are exactly those after a crash of their processes.
 
 ## No new generation
 

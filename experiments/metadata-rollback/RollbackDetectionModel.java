@@ -14,7 +14,9 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
         marker_after_opening_entry, // the leader keeps the marker in memory until its opening entry has committed
         proven_reports_not_covered, // proven peers count although the candidate is behind them
         one_proven_report_suffices,
-        limit_stale_proof_file // a disk returns, as an old copy, to a host that has not rebooted
+        design_moves, // disks return, as old copies, to hosts that have not rebooted and that they left in turn
+        moves_without_versions,
+        limit_moves_to_crash_state // they left those hosts together, so the files equal those after a crash of all processes
     }
 
     record Entry(Entry parent, int id, int term, int index, boolean isMarker) {
@@ -29,11 +31,15 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
 
     record Disk(int term, Entry log) {}
 
-    record Report(int term, Entry log, boolean isProven) {}
+    record Report(int term, Entry log, boolean isProven, int version) {}
+
+    /** versions has the highest known proof version of each voter. */
+    record ProofFile(int term, Entry log, int[] versions) {}
 
     /** One process of a controller. */
     static final class Voter {
         int fenceTerm, leaderTerm;
+        int[] versions = new int[5];
         boolean isJoined, isCaughtUp, isProven, skipsLostVoter, isMarkerPending;
         Map<Integer, Report> reports = new HashMap<>();
         Map<Integer, Entry> acknowledgements = new HashMap<>();
@@ -42,7 +48,10 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
     final int voterCount = variant != Variant.design_rolling_reboots && drawBoolean(0.05) ? 1 : drawBoolean(0.5) ? 3 : 5;
     final int majority = voterCount / 2 + 1;
     final Voter[] voters = new Voter[voterCount];
-    final Disk[] disks = new Disk[voterCount], files = new Disk[voterCount], otherHostFiles = new Disk[voterCount];
+    final Disk[] disks = new Disk[voterCount];
+    final ProofFile[] files = new ProofFile[voterCount], otherHostFiles = new ProofFile[voterCount];
+    boolean hasReturned;
+    final boolean hasMoves = variant.name().contains("moves");
     final List<List<Disk>> snapshots = new ArrayList<>();
     Entry committed = Entry.EMPTY;
     int lastEntryId, highestLeaderTerm;
@@ -60,7 +69,24 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
 
     void syncDisk(int i, int term, Entry log) {
         snapshots.get(i).add(disks[i] = new Disk(term, log));
-        if (voters[i].isProven || variant == Variant.proof_inherited_from_unproven_run) files[i] = disks[i];
+        writeFile(i);
+    }
+
+    void writeFile(int i) {
+        files[i] = voters[i].isProven || variant == Variant.proof_inherited_from_unproven_run
+                ? new ProofFile(disks[i].term, disks[i].log, voters[i].versions.clone()) : null;
+    }
+
+    /** Voter i receives a status of voter j. */
+    void mergeVersions(int i, int j) {
+        Voter voter = voters[i];
+        boolean isStale = voters[j].versions[i] > voter.versions[i] && variant != Variant.moves_without_versions;
+        for (int k = 0; k < voterCount; k++) {
+            voter.versions[k] = Math.max(voter.versions[k], voters[j].versions[k]);
+        }
+        if (isStale) voter.versions[i]++;
+        if (isStale && !voter.isCaughtUp) voter.isProven = false;
+        writeFile(i);
     }
 
     void restartVoter(int i) {
@@ -69,13 +95,32 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
             if (drawBoolean(0.3)) files[i] = null;
             if (drawBoolean(0.4)) disks[i] = drawElement(snapshots.get(i));
         }
-        if (variant == Variant.limit_stale_proof_file && drawBoolean(0.5)) {
-            Disk file = otherHostFiles[i]; otherHostFiles[i] = files[i]; files[i] = file;
+        if (hasMoves && !hasReturned && voterCount > 1 && drawBoolean(0.8) && (variant == Variant.limit_moves_to_crash_state
+                || Arrays.stream(voters).allMatch(voter -> voter.isCaughtUp))) changeHost(i);
+        startVoter(i);
+    }
+
+    void changeHost(int i) {
+        ProofFile file = otherHostFiles[i]; otherHostFiles[i] = files[i]; files[i] = file;
+    }
+
+    /** Happens once, because the voters then leave their hosts together. */
+    void returnToOtherHosts() {
+        if (!hasMoves || hasReturned || !drawBoolean(0.1)) return;
+        hasReturned = true;
+        for (int i = 0; i < voterCount; i++) {
+            changeHost(i);
+            if (files[i] != null) disks[i] = new Disk(files[i].term, files[i].log);
+            startVoter(i);
         }
+    }
+
+    void startVoter(int i) {
+        boolean isRolling = variant == Variant.design_rolling_reboots;
         Voter voter = voters[i] = new Voter();
         voter.isProven = files[i] != null && disks[i].term >= files[i].term && disks[i].log.containsEntry(files[i].log);
         voter.skipsLostVoter = !isRolling && drawBoolean(0.05);
-        if (!voter.isProven) files[i] = null;
+        if (voter.isProven) voter.versions = files[i].versions.clone(); else files[i] = null;
     }
 
     /** R13: all peers of three, and three of five. */
@@ -85,12 +130,14 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
         Voter voter = voters[i];
         for (int j = 0; j < voterCount; j++) {
             if (j == i || drawBoolean(0.25)) continue;
+            mergeVersions(j, i); mergeVersions(i, j);
             if (disks[j].term < voter.fenceTerm) syncDisk(j, voter.fenceTerm, disks[j].log);
-            voter.reports.put(j, new Report(disks[j].term, disks[j].log, voters[j].isProven));
+            voter.reports.put(j, new Report(disks[j].term, disks[j].log, voters[j].isProven, voters[j].versions[j]));
         }
         if (voter.isJoined || voter.reports.size() < getRequiredReportCount(voter)) return;
         voter.isJoined = voter.fenceTerm > 0;
         if (voter.isJoined) return;
+        if (!voter.isProven && variant != Variant.moves_without_versions) voter.versions[i]++;
         voter.fenceTerm = 1 + voter.reports.values().stream().mapToInt(Report::term).reduce(disks[i].term, Math::max);
         syncDisk(i, voter.fenceTerm, disks[i].log);
         voter.reports.clear();
@@ -98,8 +145,9 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
     }
 
     long countCoveredReports(Voter voter, Entry log, boolean requiresProof) {
-        return voter.reports.values().stream()
-                .filter(report -> report.isProven || !requiresProof)
+        return voter.reports.entrySet().stream()
+                .filter(entry -> !requiresProof || entry.getValue().isProven && entry.getValue().version >= voter.versions[entry.getKey()])
+                .map(Map.Entry::getValue)
                 .filter(report -> report.log.getPosition() <= log.getPosition()
                         || requiresProof && variant == Variant.proven_reports_not_covered)
                 .count();
@@ -146,6 +194,7 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
         List<Integer> reached = new ArrayList<>();
         for (int j = 0; j < voterCount; j++) {
             if (!voters[j].isJoined || disks[j].term > disk.term || j != i && drawBoolean(0.35)) continue;
+            mergeVersions(i, j); mergeVersions(j, i);
             syncDisk(j, disk.term, disk.log);
             leader.acknowledgements.put(j, disk.log);
             reached.add(j);
@@ -155,7 +204,7 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
         for (int j : reached) {
             if (drawBoolean(0.2)) continue;
             voters[j].isCaughtUp = voters[j].isProven = true;
-            files[j] = disks[j];
+            writeFile(j);
         }
         if (leader.isMarkerPending) appendEntry(i, true);
         leader.isMarkerPending = false;
@@ -181,6 +230,7 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
     void runSchedule() {
         runActions(random.nextInt(50, 400), voterCount, _ -> {},
                 new Action(1, this::restartVoter),
+                new Action(1, _ -> returnToOtherHosts()),
                 new Action(4, this::collectReports),
                 new Action(2, this::electLeader),
                 new Action(4, i -> { if (!voters[i].isMarkerPending) appendEntry(i, false); replicateLog(i); }),

@@ -48,6 +48,7 @@ final class AsyncStore implements RaftStore {
     private boolean batchInProgress;
     private boolean possiblyRestored;
     private boolean proven;
+    private ProofVersions proofVersions = ProofVersions.EMPTY;
 
     AsyncStore(NodeRuntime runtime, QuorumConfig config) {
         loop = runtime.loop();
@@ -63,8 +64,10 @@ final class AsyncStore implements RaftStore {
         runOnDiskThread(logLoop, () -> {
             RecoveredState state = logFile.recoverState();
             boolean matchesProof = proof.verifyLog(state);
+            ProofVersions storedVersions = proof.getVersions();
             loop.execute(() -> {
                 proven = matchesProof;
+proofVersions = storedVersions;
                 term = state.term();
                 durableTerm = term;
                 possiblyRestored = state.possiblyRestored();
@@ -135,6 +138,17 @@ final class AsyncStore implements RaftStore {
         if (proven != value) {
             proven = value;
             queueWrite(() -> proof.setProven(value));
+        }
+    }
+
+    ProofVersions getProofVersions() {
+        return proofVersions;
+    }
+
+    void setProofVersions(ProofVersions value) {
+        if (!proofVersions.equals(value)) {
+            proofVersions = value;
+            queueWrite(() -> proof.setVersions(value));
         }
     }
 

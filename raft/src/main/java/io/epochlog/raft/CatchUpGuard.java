@@ -96,9 +96,12 @@ final class CatchUpGuard {
     boolean isSupportProven(LogPosition lastPosition) {
         Report localReport = createLocalReport();
         List<Integer> peerIds = listVotingPeerIds();
+        ProofVersions versions = localStatusSource.get().getProofVersions();
         long provenCount = peerIds.stream()
-                .map(reports::get)
-                .filter(report -> report != null && report.proven() && !lastPosition.isBehind(report.position()))
+                .filter(peerId -> {
+                    Report report = reports.get(peerId);
+                    return report != null && report.proven() && report.proofVersion() >= versions.getVersion(peerId) && !lastPosition.isBehind(report.position());
+                })
                 .count();
         return localReport.proven() || 2 * provenCount > peerIds.size() + 1;
     }
@@ -183,7 +186,7 @@ final class CatchUpGuard {
                 !logEmpty && state != null && state.membershipDurable() && voterIds.size() == Membership.LARGE_SIZE,
                 status.isCaughtUp(),
                 state == null || state.diskFlagged(),
-                state != null && state.proven());
+                state != null && state.proven(), status.getProofVersions().getVersion(nodeId));
     }
 
     /** If {@code logEmpty}, then {@code voterIds} come from the sender's configuration. */
@@ -195,5 +198,5 @@ final class CatchUpGuard {
             boolean holdsFiveVoters,
             boolean caughtUp,
             boolean diskFlagged,
-            boolean proven) {}
+            boolean proven, int proofVersion) {}
 }

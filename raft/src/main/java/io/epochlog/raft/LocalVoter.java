@@ -105,7 +105,7 @@ final class LocalVoter implements PeerLink.Listener {
                         diskFlagged,
                         membership,
                         context.memberships().isLatestDurable(),
-                        context.store().isProven()));
+                        context.store().isProven(), context.store().getProofVersions()));
     }
 
     @Override
@@ -119,6 +119,7 @@ final class LocalVoter implements PeerLink.Listener {
         if (status.catchUpState() != null) {
             context.links().addLinks(status.catchUpState().membership().endpoints());
         }
+        mergeProofVersions(status.getProofVersions());
         raiseTerm(status.getFenceTerm());
         if (status.getFenceTerm() > (previousStatus == null ? 0 : previousStatus.getFenceTerm())) {
             context.store().runWhenDurable(context.getLink(peerId)::sendStatus);
@@ -155,6 +156,20 @@ final class LocalVoter implements PeerLink.Listener {
         if (joined != null) {
             joined.handleRefusal(peerId);
         }
+    }
+
+    /** R16: a peer that knows a higher version of the local proof has seen this voter run on another host since the file was written. */
+    private void mergeProofVersions(ProofVersions peerVersions) {
+        AsyncStore store = context.store();
+        int localId = context.config().localId();
+        ProofVersions versions = store.getProofVersions().mergeVersions(peerVersions);
+        if (versions.getVersion(localId) > store.getProofVersions().getVersion(localId)) {
+            versions = versions.incrementVersion(localId);
+            if (joined == null || !joined.isCaughtUp()) {
+                store.setProven(false);
+            }
+        }
+        store.setProofVersions(versions);
     }
 
     private boolean isInQuorum() {
@@ -233,6 +248,10 @@ final class LocalVoter implements PeerLink.Listener {
     private void advanceStart() {
         CatchUpGuard guard = context.guard();
         if (!guard.hasFenceTerm() && guard.isRoundComplete()) {
+            if (!context.store().isProven()) {
+                // The peers persist the new version with the fence term.
+                context.store().setProofVersions(context.store().getProofVersions().incrementVersion(context.config().localId()));
+            }
             raiseTerm(guard.selectFenceTerm(context.store().getTerm()));
             context.links().broadcastStatus();
         }

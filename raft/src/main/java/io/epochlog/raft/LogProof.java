@@ -5,15 +5,16 @@ import java.nio.ByteBuffer;
 
 /**
  * R16: proves that a voter's log has lost nothing since the voter was last caught up. The {@link ProofFile} holds the term and the
- * position of the last sync, and is empty while the log is unproven. Owned by the log thread.
+ * position of the last sync, and the {@link ProofVersions}, and is empty while the log is unproven. Owned by the log thread.
  */
 final class LogProof {
     static final String STORE_NAME = "raft";
 
-    private final ByteBuffer content = ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES);
+    private final ByteBuffer content = ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES + ProofVersions.SIZE_BYTES);
     private final ProofFile file;
     private final LogFile log;
     private boolean proven;
+    private ProofVersions versions = ProofVersions.EMPTY;
 
     LogProof(ProofFile file, LogFile log) {
         this.file = file;
@@ -27,7 +28,18 @@ final class LogProof {
                 && !state.damaged()
                 && stored.getInt() <= log.getTerm()
                 && log.containsPosition(new LogPosition(stored.getInt(), stored.getLong())));
+        if (proven) {
+            versions = ProofVersions.readFrom(stored);
+        }
         return proven;
+    }
+
+    ProofVersions getVersions() {
+        return versions;
+    }
+
+    void setVersions(ProofVersions value) {
+        versions = value;
     }
 
     void setProven(boolean value) {
@@ -41,11 +53,11 @@ final class LogProof {
     void recordSync() {
         if (proven) {
             LogPosition position = log.getLastPosition();
-            file.writeContent(content.clear()
+            versions.writeTo(content.clear()
                     .putInt(log.getTerm())
                     .putInt(position.term())
-                    .putLong(position.index())
-                    .flip());
+                    .putLong(position.index()));
+            file.writeContent(content.clear());
         }
     }
 }

@@ -35,6 +35,11 @@ sealed interface PeerMessage {
             return syncing && catchUpState != null && !catchUpState.caughtUp();
         }
 
+        ProofVersions getProofVersions() {
+            ProofVersions versions = catchUpState == null ? null : catchUpState.proofVersions();
+            return versions == null ? ProofVersions.EMPTY : versions;
+        }
+
         int getFenceTerm() {
             return catchUpState == null ? 0 : catchUpState.fenceTerm();
         }
@@ -47,6 +52,7 @@ sealed interface PeerMessage {
      * @param diskFlagged whether the sender's disk may have been empty or damaged since the sender last caught up
      * @param membership the last one in the sender's log, or the configured one if that log is empty
      * @param proven see {@link LogProof}
+     * @param proofVersions null below protocol version 4
      */
     record CatchUpState(
             int fenceTerm,
@@ -55,7 +61,8 @@ sealed interface PeerMessage {
             boolean diskFlagged,
             Membership membership,
             boolean membershipDurable,
-            @Since(4) boolean proven) {}
+            @Since(4) boolean proven,
+@Since(4) @Nullable ProofVersions proofVersions) {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
@@ -53,6 +54,31 @@ final class RollbackMarkerTest {
         }
 
         assertThat(markerIndexes).isEmpty();
+    }
+
+    /** Each proof file still matches the snapshot. A second round trip needs new versions although a file matched on return. */
+    @ParameterizedTest(name = "voterCount={0}, earlierMoveCount={1}")
+    @CsvSource({"3, 0", "3, 1", "3, 2", "5, 0", "5, 1", "5, 2"})
+    void returnOfOldDisksToHostsThatWereLeftInTurnIsMarked(int voterCount, int earlierMoveCount) {
+        startQuorum(voterCount);
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = new TreeMap<>();
+        for (int moveIndex = 0; moveIndex <= earlierMoveCount; moveIndex++) {
+            for (int nodeId : endpoints.keySet()) {
+                restartVoters(Set.of(nodeId), node -> {
+                    node.moveToOtherHost();
+                    snapshots.put(nodeId, node.getDisk().captureSnapshot());
+                });
+                commitEntry();
+            }
+        }
+        assertThat(markerIndexes).isEmpty();
+
+        restartVoters(endpoints.keySet(), node -> {
+            node.moveToOtherHost();
+            node.getDisk().restoreBlockSnapshot(snapshots.get(node.getNodeId()));
+        });
+
+        assertThat(markerIndexes).hasSize(1);
     }
 
     @Test

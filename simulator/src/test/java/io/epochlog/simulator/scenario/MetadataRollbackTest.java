@@ -217,7 +217,25 @@ final class MetadataRollbackTest {
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
     }
 
-    /** The proof files match the old disks, as they do after the restore of a snapshot that includes memory. */
+    @Test
+    void oldControllerDisksOnHostsThatWereLeftInTurnDoNotReviveAMember() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(List.of(B));
+        for (int nodeId : CONTROLLER_IDS) {
+            scenario.getNode(nodeId).moveToOtherHost();
+            snapshots.putAll(captureSnapshots(List.of(nodeId)));
+            if (nodeId != CONTROLLER_IDS.getLast()) {
+                startNodes(List.of(nodeId));
+            }
+        }
+        removeMemberAndReturnControllers();
+
+        restartOnSnapshots(snapshots);
+
+        assertThat(scenario.cluster.findActiveControllerId()).isPositive();
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+    }
+
+    /** The controllers left their hosts together, so they find what a crash of their processes leaves. No broker can prevent this. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void oldControllerDisksWithMatchingProofsDoNotReviveAMember() {
@@ -260,6 +278,11 @@ final class MetadataRollbackTest {
     private Map<Integer, SimulatedDisk.Snapshot> removeMemberWhileControllersRunOnOtherHosts() {
         stopNodes(CONTROLLER_IDS, SimulatedNode::moveToOtherHost);
         Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(List.of(B, 100, 101, 102));
+        removeMemberAndReturnControllers();
+        return snapshots;
+    }
+
+    private void removeMemberAndReturnControllers() {
         scenario.partitionNode(C, scenario.cluster.listNodeIds());
         startNodes(CONTROLLER_IDS);
         scenario.declareLost(A, C);
@@ -270,7 +293,6 @@ final class MetadataRollbackTest {
         stopNodes(List.of(A, B), SimulatedNode::losePower);
         stopNodes(CONTROLLER_IDS, SimulatedNode::moveToOtherHost);
         reconnectBroker(C);
-        return snapshots;
     }
 
     /** Discards the messages that were sent during the network partition. */
