@@ -60,10 +60,8 @@ lost metadata refuses the log, which covers lost epochs while its image exists. 
 16,384 if a replica is declared lost. `RollbackElectionModel` passed 1,000,000 seeds with exact images, and as many with lost ones. Without the higher epoch it
 fails at seed 26,374, and without the skip at 327,442. My first version of it detected neither, because its schedules made 0.6 commits each; they now make 4.6.
 
-The skipped epochs and producer IDs are margins, not proofs. A disk of the abandoned history that is restored later, without its image, still wins an
-election (seed 145,617); a generation would prevent that, so `cluster recover` remains the way to restore controllers.
-
-`MetadataRollbackTest` reproduces three of these limits with production nodes:
+The skipped epochs and producer IDs are margins, not proofs. A disk of the abandoned history that was restored later, without its image, won an
+election (seed 145,617). `MetadataRollbackTest` reproduced three limits of this first design with production nodes:
 
 | Scenario | Result |
 |---|---|
@@ -72,6 +70,21 @@ election (seed 145,617); a generation would prevent that, so `cluster recover` r
 | A disk with the abandoned epoch 10 returns at epoch 3, without its image | While its metadata index (78) exceeds the controllers' (36), they halt. Otherwise it wins epoch 5, cannot start it, and the partition's version rises by 450 a second. Three power losses later it leads without the acknowledged records |
 
 The epoch margin has no test, since it takes 16,384 elections. The simulator has no snapshots of memory.
+
+## Abandoned disks
+
+Two restores of one snapshot are symmetric, so no counter can order their epochs. The histories can only be told apart, and one must be kept out.
+
+| Option | Result |
+|---|---|
+| The WAL names its activation, and any foreign disk halts the controllers | The recovery that follows compares the abandoned epochs with current ones. Admitting that disk fails at seed 11,999 |
+| Random incarnations after a marker | Not built: 32 bits, and a running process keeps its incarnation in both histories |
+| Refuse a foreign disk of any broker that has registered since the last marker | Not built: after a snapshot with memory it stops the brokers with the newer metadata, and a second marker forgets the first |
+| **Activations have increasing times; refuse a foreign disk that is older than the broker's last acceptance** | Chosen. 300,000 seeds pass with 92,915 refusals and no skipped epochs |
+
+A descendant never has a lower time, so no clock causes a wrong refusal. A clock that is behind the abandoned history turns the refusal into a halt.
+A declaration of loss counts as an acceptance, so replicas no longer depend on the 16,384 epochs. A recovery forgets the activations and acceptances,
+which leaves one known issue.
 
 ## A forced election after a recovery
 

@@ -24,7 +24,9 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         live_members_stay_valid, // only the member that failed to confirm becomes invalid
         lost_images_epoch_not_raised, // the election does not exceed the reported epochs
         lost_images_no_epoch_skip, // nor those that a replica which was declared lost may hold
-        lost_images_limit_lost_branch_restored // a disk of the lost branch is restored later, without its image
+        lost_images_lost_branch_restored, // a disk of the lost branch is restored later, and its WAL names no activation
+        design_wal_stamps, // any disk returns, with or without its image, and no epoch is skipped; the WAL names its activation
+        wal_stamps_abandoned_disk_admitted // as after the halt and recovery that it would otherwise cause
     }
 
     /** A log, identified by its last entry. */
@@ -51,6 +53,8 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         int[] isr = new int[3], incarnations = new int[3], provenSince = new int[3];
         boolean[] isDeclaredLost = new boolean[3], isUnconfirmed = new boolean[3];
         boolean isStarted;
+        int activationTime;
+        int[] acceptanceTimes = new int[3];
 
         boolean descendsFrom(Metadata other) { return other == null || this == other || parent != null && parent.descendsFrom(other); }
     }
@@ -83,6 +87,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
     final Set<Broker> declaredBrokers = new HashSet<>();
     Metadata metadata = new Metadata();
     final boolean losesImages = variant.name().contains("lost_images");
+    final boolean hasWalStamps = variant.name().contains("wal_stamps");
     int lastIncarnation, lastVersion, rollbackCount;
 
     RollbackElectionModel(long seed, Variant variant) {
@@ -100,6 +105,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         next.isr = old.isr; next.incarnations = old.incarnations.clone(); next.provenSince = old.provenSince.clone();
         next.isDeclaredLost = old.isDeclaredLost.clone(); next.isStarted = old.isStarted;
         next.isUnconfirmed = old.isUnconfirmed.clone();
+        next.activationTime = old.activationTime; next.acceptanceTimes = old.acceptanceTimes.clone();
         return next;
     }
 
@@ -133,7 +139,11 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
             removeHolder(i, disks[i].log);
         }
         if (losesImages && drawBoolean(0.3)) disks[i] = new Disk(disks[i].log, disks[i].run, disks[i].syncCount, null);
-        if (!metadata.descendsFrom(disks[i].image)) {
+        boolean isAbandoned = hasWalStamps && !metadata.descendsFrom(disks[i].image)
+                && disks[i].image.activationTime < metadata.acceptanceTimes[i];
+        if (isAbandoned) countEvent("abandoned disks");
+        // With stamps, the field image stands for the WAL's record, which is never lost.
+        if (!metadata.descendsFrom(disks[i].image) && !(isAbandoned && variant == Variant.wal_stamps_abandoned_disk_admitted)) {
             brokers[i].isRefused = true; brokers[i].isLeading = false;
             return;
         }
@@ -149,6 +159,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         if (!isProven) metadata.provenSince[i] = broker.incarnation;
         else if (variant == Variant.proof_not_inherited) metadata.provenSince[i] = 0;
         metadata.isDeclaredLost[i] = false;
+        metadata.acceptanceTimes[i] = metadata.activationTime;
         syncLog(i, disks[i].log);
         if (drawBoolean(0.05)) restartBroker(i); else writeProofFile(i);
     }
@@ -156,6 +167,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
     void declareLost(int i) {
         failBroker(i);
         appendMetadata().isDeclaredLost[i] = true;
+        metadata.acceptanceTimes[i] = metadata.activationTime;
         declaredBrokers.add(brokers[i]);
         removeHolder(i, Log.EMPTY);
     }
@@ -165,11 +177,12 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         if (losesImages && rollbackCount++ > 0) return;
         for (int count = random.nextInt(30); count > 0 && metadata.parent != null; count--) metadata = metadata.parent;
         Arrays.fill(appendMetadata().isUnconfirmed, true);
+        metadata.activationTime = lastVersion;
         if (variant != Variant.declaration_survives_rollback) metadata.isDeclaredLost = new boolean[3];
         Arrays.fill(reports, null);
         for (int i = 0; i < 3; i++) {
             List<Disk> candidates = snapshots.get(i).stream().filter(disk -> metadata.descendsFrom(disk.image)).toList();
-            if (losesImages && variant != Variant.lost_images_limit_lost_branch_restored) snapshots.get(i).retainAll(candidates);
+            if (losesImages && variant != Variant.lost_images_lost_branch_restored) snapshots.get(i).retainAll(candidates);
             if (drawBoolean(0.5)) continue;
             disks[i] = candidates.getLast();
             removeHolder(i, disks[i].log);
@@ -181,6 +194,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         Broker broker = brokers[i];
         if (metadata.isUnconfirmed[i] && isServed(i) && broker.incarnation == metadata.incarnations[i]) {
             appendMetadata().isUnconfirmed[i] = false;
+            metadata.acceptanceTimes[i] = metadata.activationTime;
             countEvent("confirmations");
         }
     }
@@ -312,7 +326,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         int epoch = metadata.epoch;
         if (Arrays.stream(metadata.isr).allMatch(member -> member < 0)) {
             if (variant != Variant.lost_images_epoch_not_raised) epoch = Math.max(epoch, reports[best].log.epoch);
-            if (variant != Variant.lost_images_no_epoch_skip) epoch += epochSkip;
+            if (variant != Variant.lost_images_no_epoch_skip && !hasWalStamps) epoch += epochSkip;
         }
         assignLeader(best, reports[best].incarnation, epoch);
     }

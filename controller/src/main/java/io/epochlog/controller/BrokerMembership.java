@@ -81,7 +81,7 @@ final class BrokerMembership {
                         false,
                         decommissioning,
                         null,
-                        movedIncarnation)));
+                        movedIncarnation, batch.getImage().getHistory().getActivationTimeMs())));
         exits.recordRange(batch, brokerId, endedRange);
         batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
         batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));
@@ -193,6 +193,7 @@ final class BrokerMembership {
         batch.addRecord(new ControllerRecord.PutEvidence(
                 identity.brokerId(),
                 batch.getState().getEvidence(identity.brokerId()).withDeclaredLost(true)));
+        AbandonedDisks.recordAcceptance(batch, identity.brokerId());
         batch.addCommitCallback(() -> LOG.warn("Broker {} was declared lost", identity));
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import java.util.function.BiPredicate;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
@@ -45,9 +46,14 @@ final class BrokerReports {
 
     /** Returns the matching reports by broker ID. */
     NavigableMap<Integer, MetadataReport> selectReports(Predicate<MetadataReport> condition) {
+        return selectBrokerReports((_, report) -> condition.test(report));
+    }
+
+    /** Like {@link #selectReports}, but {@code condition} also gets the broker ID. */
+    NavigableMap<Integer, MetadataReport> selectBrokerReports(BiPredicate<Integer, MetadataReport> condition) {
         NavigableMap<Integer, MetadataReport> selected = new TreeMap<>();
         reports.forEach((connection, report) -> {
-            if (condition.test(report)) {
+            if (condition.test(connection.getRemoteNodeId(), report)) {
                 selected.put(connection.getRemoteNodeId(), report);
             }
         });

@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -153,6 +154,16 @@ final class BrokerSession {
             LOG.warn("Not serving a broker: {}", problem);
         }
         return false;
+    }
+
+    void refuseAbandonedDisk(MetadataReport report) {
+        String reason = AbandonedDisks.findRefusalReason(controller.getCommittedState(), brokerId, report);
+        if (reason != null) {
+            LOG.warn("Refused a broker: {}", reason);
+            // After a recovery, the broker drops the messages of a controller that has not announced its generation.
+            sendStatus();
+            sendMessage(new ControllerMessage.Refused(ControllerMessage.Refused.ANY_INCARNATION, reason));
+        }
     }
 
     private void handleHeartbeat(BrokerMessage.Heartbeat heartbeat) {

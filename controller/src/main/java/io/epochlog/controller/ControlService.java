@@ -200,7 +200,7 @@ final class ControlService {
                                 heartbeat.imageIndex(),
                                 heartbeat.imageIndex(),
                                 MetadataReport.NO_IMAGE,
-                                0));
+                                0, 0, null));
             }
             if (message instanceof BrokerMessage.Ping ping) {
                 if (ping.requestsContacts()) {
@@ -216,6 +216,9 @@ final class ControlService {
                     reports.putReport(connection, report);
                 }
                 refusing = !reportListener.test(report);
+                if (refusing && session != null) {
+                    session.refuseAbandonedDisk(report);
+                }
             }
             if (session != null && !refusing) {
                 BrokerIncarnation previousIdentity = session.findIdentity();

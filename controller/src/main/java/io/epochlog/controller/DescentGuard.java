@@ -184,8 +184,8 @@ final class DescentGuard {
     }
 
     private @Nullable String findRefusal(MetadataImage image) {
-        Map.Entry<Integer, MetadataReport> refusal =
-                reports.selectReports(report -> report.refusesImage(image)).firstEntry();
+        Map.Entry<Integer, MetadataReport> refusal = reports.selectBrokerReports((brokerId, report) -> report.refusesImage(image)
+                && AbandonedDisks.findRefusalReason(committedState.get(), brokerId, report) == null).firstEntry();
         return refusal == null
                 ? null
                 : "the controllers are halted: their metadata (generation=" + image.getGeneration() + ", index="

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
 
-    /** Exceeds the epochs that a partition has in any likely interval between a backup and its restore. */
+    /** Clients ignore epochs below one that they have seen. Replicas need no margin, because of {@link AbandonedDisks}. */
     private static final int LOST_EPOCH_COUNT = 1 << 14;
 
     private final LeaderElections elections;

@@ -87,6 +87,7 @@ final class RollbackGuard {
                 return;
             } else if (broker != null && acceptingIds.contains(brokerId) && hasSentHeartbeat(broker)) {
                 removeUnconfirmed(batch, brokerId);
+                AbandonedDisks.recordAcceptance(batch, brokerId);
                 elections.reconcileBroker(batch, brokerId);
             } else if (broker == null || !broker.live()) {
                 invalidateIfUnconfirmed(batch, elections, brokerId);

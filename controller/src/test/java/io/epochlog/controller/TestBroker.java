@@ -104,7 +104,7 @@ final class TestBroker implements BrokerDiskStatus {
                         metadataIndex,
                         false,
                         damagedPartitions,
-                        List.copyOf(provenProcessIds)),
+                        List.copyOf(provenProcessIds), null),
                 () -> {
                     clusterId = client.getImage().getClusterId();
                     walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param allPartitionsDamaged whether synced data was lost that cannot be attributed to particular partitions
  * @param damagedPartitions partitions that lost, or are about to discard, synced data
  * @param provenProcessIds the sender, and the ended processes whose every synced write the disk is proven to hold
+ * @param activation that of the image at {@code metadataIndex}, or null if the disk has not recorded it (R16)
  */
 public record DiskReport(
         @Nullable UUID clusterId,
@@ -22,7 +23,8 @@ public record DiskReport(
         long metadataIndex,
         boolean allPartitionsDamaged,
         List<PartitionId> damagedPartitions,
-        @Since(4) List<UUID> provenProcessIds) {
+        @Since(4) List<UUID> provenProcessIds,
+@Since(4) @Nullable ActivationStamp activation) {
     /** Creates the report of an unproven disk. */
     public DiskReport(
             @Nullable UUID clusterId,
@@ -31,6 +33,6 @@ public record DiskReport(
             long metadataIndex,
             boolean allPartitionsDamaged,
             List<PartitionId> damagedPartitions) {
-        this(clusterId, directoryId, walPosition, metadataIndex, allPartitionsDamaged, damagedPartitions, List.of());
+        this(clusterId, directoryId, walPosition, metadataIndex, allPartitionsDamaged, damagedPartitions, List.of(), null);
     }
 }

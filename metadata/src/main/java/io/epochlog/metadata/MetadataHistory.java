@@ -22,6 +22,15 @@ public record MetadataHistory(
         return activations.isEmpty() ? 0 : activations.getLast().activationId();
     }
 
+    /** Returns 0 before the first activation at feature version 4. */
+    public long getActivationTimeMs() {
+        return activations.isEmpty() ? 0 : activations.getLast().timeMs();
+    }
+
+    public ActivationStamp getActivationStamp() {
+        return new ActivationStamp(getActivationId(), getActivationTimeMs());
+    }
+
     public boolean isStable() {
         return stableBarrier >= lastBarrier;
     }

@@ -56,10 +56,18 @@ public sealed interface MetadataRecord {
     @Since(2)
     record SetFeatureVersion(int featureVersion) implements MetadataRecord {}
 
-    /** The first change by a newly active controller, after the image at {@code previousIndex}. See {@link MetadataHistory}. */
+    /**
+     * The first change by a newly active controller, after the image at {@code previousIndex}. See {@link MetadataHistory}.
+     *
+     * @param timeMs the controller's wall clock, but above that of the preceding activation, so a lower value is no descendant's
+     */
     @WireTag(100)
     @Since(2)
-    record BeginActivation(long activationId, long previousIndex) implements MetadataRecord {}
+    record BeginActivation(long activationId, long previousIndex, @Since(4) long timeMs) implements MetadataRecord {
+        public BeginActivation(long activationId, long previousIndex) {
+            this(activationId, previousIndex, 0);
+        }
+    }
 
     @WireTag(101)
     @Since(2)

@@ -50,7 +50,7 @@ final class ReplicaSet {
 
     /** Applies the whole image, to the partitions that it assigns here and to the logs that are on disk. */
     void applyImage(MetadataImage image) {
-        context.store().recordMetadataIndex(image.getIndex());
+        context.store().recordMetadataIndex(image.getIndex(), image.getHistory().getActivationStamp());
         for (Topic topic : image.getTopics()) {
             applyTopic(image, topic);
         }
@@ -60,7 +60,7 @@ final class ReplicaSet {
     void applyUpdate(MetadataUpdate update) {
         leaders.recordMetadataUpdate();
         MetadataImage image = update.image();
-        context.store().recordMetadataIndex(image.getIndex());
+        context.store().recordMetadataIndex(image.getIndex(), image.getHistory().getActivationStamp());
         Set<Integer> changedBrokerIds = new TreeSet<>();
         boolean topicsRemoved = false;
         for (MetadataRecord record : update.records()) {

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
@@ -26,8 +27,8 @@ public interface LogStore {
      */
     void beginIncarnation(UUID clusterId, long incarnation, DiskReport report, Runnable onDurable);
 
-    /** Persists the index no later than the next change to a log (R13). */
-    void recordMetadataIndex(long metadataIndex);
+    /** Persists both no later than the next change to a log (R13, R16). */
+    void recordMetadataIndex(long metadataIndex, ActivationStamp activation);
 
     /** Returns the {@link FeatureVersion} whose formats the store writes. It survives restarts. */
     int getFeatureVersion();

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
@@ -191,8 +192,8 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
-    public void recordMetadataIndex(long metadataIndex) {
-        journal.recordMetadataIndex(metadataIndex);
+    public void recordMetadataIndex(long metadataIndex, ActivationStamp activation) {
+        journal.recordMetadataIndex(metadataIndex, activation);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.ActivationStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,7 +102,8 @@ class RecoveryTest {
         long firstSequence = empty.walPosition().sequence();
         assertThat(empty.clusterId()).isNull();
         fixture.beginIncarnation();
-        fixture.store.recordMetadataIndex(17);
+        ActivationStamp activation = new ActivationStamp(3, 4);
+fixture.store.recordMetadataIndex(17, activation);
         fixture.getLog().startEpoch(1);
         fixture.awaitDurable();
         DiskReport expected = new DiskReport(
@@ -110,7 +112,7 @@ class RecoveryTest {
                 new WalPosition(1, firstSequence + 2),
                 17,
                 false,
-                List.of());
+                List.of(), List.of(), activation);
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getDiskReport())
                 .usingRecursiveComparison()

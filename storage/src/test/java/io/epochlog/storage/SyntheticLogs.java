@@ -108,7 +108,7 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
                         List.of(),
                         List.of(),
                         FeatureVersion.V2,
-                        extentCount));
+                        extentCount, null));
     }
 
     private long getTotalBytes() {

@@ -1,5 +1,6 @@
 package io.epochlog.storage;
 
+import io.epochlog.metadata.ActivationStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +38,7 @@ class WalLogStoreTest {
     void idleStoreDoesNothingAndHoldsOneFile() {
         fixture.appendEpoch(1, 100, 700);
         fixture.forceCheckpoint();
-        fixture.store.recordMetadataIndex(5);
+        fixture.store.recordMetadataIndex(5, new ActivationStamp(1, 1));
         long stepCount = fixture.simulation.getStepCount();
         fixture.simulation.runForMs(3_600_000);
         assertThat(fixture.simulation.getStepCount()).isEqualTo(stepCount);

@@ -71,7 +71,6 @@ public final class ControllerClient implements ControllerChannel {
     private @Nullable MetadataFetcher fetcher;
     private Consumer<RetentionTimeSample> retentionTimeListener = _ -> {};
     private Runnable recoveryListener = () -> {};
-    private @Nullable UUID directoryClusterId;
     private int sequence;
     private boolean draining;
     private boolean wasRegistered;
@@ -124,8 +123,7 @@ public final class ControllerClient implements ControllerChannel {
         attempt = new Attempt(report, onRegistered);
         registration = null;
         identity = null;
-        directoryClusterId = report.clusterId();
-        replica.raiseMinimumIndex(report.metadataIndex());
+        replica.recordDiskReport(report);
         if (++sequence == 1) {
             runtime.network().listen(PeerService.CONTROL, connection -> new ProbeResponder(connection, processId));
             runtime.network()
@@ -484,7 +482,7 @@ public final class ControllerClient implements ControllerChannel {
     private final class LinkListener implements ControllerLinks.Listener {
         @Override
         public MetadataReport createReport() {
-            return replica.createReport(directoryClusterId);
+            return replica.createReport();
         }
 
         @Override
@@ -510,7 +508,7 @@ public final class ControllerClient implements ControllerChannel {
                 case ControllerMessage.Reply reply ->
                     requests.handleReply(reply, getImage().getIndex());
                 case ControllerMessage.Refused refused -> {
-                    if (refused.incarnation() == (registration == null ? 0 : registration.incarnation())) {
+                    if (refused.incarnation() == ControllerMessage.Refused.ANY_INCARNATION || refused.incarnation() == (registration == null ? 0 : registration.incarnation())) {
                         throw new RegistrationException(refused.reason());
                     }
                 }

@@ -1,5 +1,7 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.protocol.RecordList;
@@ -24,6 +26,9 @@ final class MetadataReplica {
     private MetadataImage publishedImage = MetadataImage.EMPTY;
     private long minimumIndex;
     private int registeredGeneration;
+    private MetadataReport.@Nullable WalImage walImage;
+    /** That of the broker's logs, which at feature version 1 is the only one on disk. */
+    private @Nullable UUID directoryClusterId;
 
     MetadataReplica(MetadataStore store, Consumer<MetadataUpdate> listener) {
         this.store = store;
@@ -39,8 +44,7 @@ final class MetadataReplica {
         return receivedImage.getIndex();
     }
 
-    /** {@code directoryClusterId} is that of the broker's logs, which at feature version 1 is the only one on disk. */
-    MetadataReport createReport(@Nullable UUID directoryClusterId) {
+    MetadataReport createReport() {
         return new MetadataReport(
                 receivedImage.getClusterId() != null ? receivedImage.getClusterId() : directoryClusterId,
                 store.getGeneration(),
@@ -48,7 +52,14 @@ final class MetadataReplica {
                 receivedImage.getIndex(),
                 Math.max(minimumIndex, receivedImage.getIndex()),
                 store.getPersistedBarrier(),
-                receivedImage.getHistory().getRecoveryBarrier());
+                receivedImage.getHistory().getRecoveryBarrier(), receivedImage.getHistory().getActivationTimeMs(), walImage);
+    }
+
+    void recordDiskReport(DiskReport report) {
+        directoryClusterId = report.clusterId();
+        ActivationStamp activation = report.activation();
+        walImage = activation == null ? null : new MetadataReport.WalImage(report.metadataIndex(), activation);
+        raiseMinimumIndex(report.metadataIndex());
     }
 
     /** The controllers have accepted this broker's report, so it no longer refuses the first images of their generation. */

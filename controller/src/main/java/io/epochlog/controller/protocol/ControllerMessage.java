@@ -49,6 +49,9 @@ public sealed interface ControllerMessage {
     /** The process must stop, unless it has since replaced {@code incarnation}, which is 0 for a refused registration. */
     @WireTag(3)
     record Refused(long incarnation, String reason) implements ControllerMessage {
+        /** Refuses the data directory. Sent from feature version 4. */
+        public static final long ANY_INCARNATION = -1;
+
         /** Explains why {@code identity} must stop, given its broker's latest registration. */
         public static String describeReplacement(BrokerIncarnation identity, @Nullable BrokerState current) {
             return current == null

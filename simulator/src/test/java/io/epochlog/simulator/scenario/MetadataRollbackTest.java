@@ -1,5 +1,9 @@
 package io.epochlog.simulator.scenario;
 
+import java.util.Set;
+import io.epochlog.controller.client.RegistrationException;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.epochlog.simulator.SimulatedCluster.CONTROLLER_IDS;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
@@ -245,33 +249,112 @@ final class MetadataRollbackTest {
     }
 
     /** Brokers A and B keep every acknowledged record, but the log of broker C has a higher epoch. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void diskOfAnAbandonedHistoryWinsNoElection(boolean keepsImage, boolean restartsControllers) {
+        SimulatedDisk.Snapshot abandonedSnapshot = abandonHistory();
+
+        stopNodes(restartsControllers ? scenario.cluster.listNodeIds() : List.of(A, B, C), SimulatedNode::losePower);
+        scenario.getNode(C).getDisk().restoreBlockSnapshot(abandonedSnapshot);
+        if (!keepsImage) {
+            scenario.getNode(C).getDisk().deleteTree("metadata");
+        }
+        expectRefusal(C);
+        startNodes(scenario.cluster.listNodeIds());
+
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+        assertRefusalAndRebuild(C, 10);
+    }
+
+    /** A generation descends from every earlier image. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void diskOfAnAbandonedHistoryWithoutItsImageWinsNoElection() {
-        SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(() -> {
-            Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
-            for (int electionIndex = 0; electionIndex < 10; electionIndex++) {
-                int leaderId = scenario.getLeaderId();
-                scenario.getNode(leaderId).kill();
-                scenario.recoverBrokers(leaderId);
-            }
-            SimulatedDisk.Snapshot snapshot = scenario.getNode(C).getDisk().captureSnapshot();
-            long abandonedIndex = scenario.getImage().getIndex();
-            restartOnSnapshots(snapshots);
-            scenario.commitRecords(scenario.getLeaderId(), 7);
-            // Even without its image, the disk halts controllers whose metadata index is lower than its own.
-            while (scenario.getImage().getIndex() <= abandonedIndex) {
-                assertThat(allocateProducerId()).isPositive();
-            }
-            return snapshot;
-        });
+    void diskOfAnAbandonedHistoryWinsNoElectionAfterARecovery() {
+        SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(this::abandonHistory);
 
-        stopNodes(List.of(A, B, C), SimulatedNode::losePower);
+        scenario.getNode(C).losePower();
         scenario.getNode(C).getDisk().restoreBlockSnapshot(abandonedSnapshot);
-        scenario.getNode(C).getDisk().deleteTree("metadata");
-        startNodes(List.of(A, B, C));
+        expectRefusal(C);
+        scenario.cluster.restoreControllers(Map.of());
+        startNodes(List.of(C));
+        scenario.waitUntil(scenario.cluster.startRecovery(100, Set.of(), 1_000)::isDone);
+        scenario.cluster.endRecovery();
+        scenario.runForMs(2_000);
 
-        assertThat(scenario.getLeaderId()).isNotEqualTo(C);
+        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(10);
+    }
+
+    /** The refusal does not depend on the number of lost epochs. */
+    @Test
+    void brokerThatWasDeclaredLostAfterARollbackDoesNotReturnWithLostEpochs() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(List.of(A, B, 100, 101, 102));
+        runElections(3);
+        scenario.getNode(C).losePower();
+        restartOnSnapshots(snapshots);
+        scenario.declareLost(A, C);
+        scenario.runForMs(2_000);
+        scenario.commitRecords(scenario.getLeaderId(), 7);
+
+        expectRefusal(C);
+        startNodes(List.of(C));
+
+        assertRefusalAndRebuild(C, 10);
+    }
+
+    /** Elections still wait for broker C, so its disk has the newer history. */
+    @Test
+    void awaitedBrokerWithoutItsImageRevealsTheRollbackAtAnyIndex() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(List.of(A, B, 100, 101, 102));
+        runElections(3);
+        scenario.commitRecords(scenario.getLeaderId(), 7);
+        long lostIndex = scenario.getImage().getIndex();
+        scenario.getNode(C).losePower();
+        scenario.getNode(C).getDisk().deleteTree("metadata");
+        restartOnSnapshots(snapshots);
+        while (scenario.getImage().getIndex() <= lostIndex) {
+            assertThat(allocateProducerId()).isPositive();
+        }
+
+        startNodes(List.of(C));
+
+        assertThat(scenario.cluster.findInactiveReason()).contains("does not descend from that of brokerId=2");
+    }
+
+    /** Rolls all disks back, acknowledges offsets 3 to 9, and returns the disk of broker C from before. */
+    private SimulatedDisk.Snapshot abandonHistory() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+        runElections(10);
+        SimulatedDisk.Snapshot abandonedSnapshot = scenario.getNode(C).getDisk().captureSnapshot();
+        long abandonedIndex = scenario.getImage().getIndex();
+        restartOnSnapshots(snapshots);
+        scenario.commitRecords(scenario.getLeaderId(), 7);
+        // From here on, the index alone does not reveal the disk.
+        while (scenario.getImage().getIndex() <= abandonedIndex) {
+            assertThat(allocateProducerId()).isPositive();
+        }
+        return abandonedSnapshot;
+    }
+
+    private void runElections(int electionCount) {
+        for (int electionIndex = 0; electionIndex < electionCount; electionIndex++) {
+            int leaderId = scenario.getLeaderId();
+            scenario.getNode(leaderId).kill();
+            scenario.recoverBrokers(leaderId);
+        }
+    }
+
+    private void expectRefusal(int brokerId) {
+        scenario.getNode(brokerId)
+                .expectExit(failure -> failure instanceof RegistrationException
+                        && String.valueOf(failure.getMessage()).contains("a rollback of the controllers has lost"));
+    }
+
+    private void assertRefusalAndRebuild(int brokerId, long expectedHighWatermark) {
+        assertThat(scenario.getNode(brokerId).isRunning()).isFalse();
+        assertThat(scenario.cluster.findInactiveReason()).isNull();
+        scenario.getNode(brokerId).getDisk().wipe();
+        scenario.recoverBrokers(brokerId);
+        assertThat(scenario.getHighWatermark(scenario.getLeaderId())).isEqualTo(expectedHighWatermark);
     }
 
     /** Returns snapshots of broker B and the controllers from before the removal of broker C, which keeps running. */

@@ -1,5 +1,6 @@
 package io.epochlog.storage.log;
 
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.storage.BatchHeader;
@@ -49,7 +50,7 @@ public final class StoreJournal {
     private final SnapshotExports exports;
     private final WalVerifier walVerifier;
     private @Nullable StorageListener listener;
-    private long metadataIndex;
+    private WalEntry.RecordMetadataIndex metadataEntry = new WalEntry.RecordMetadataIndex(0, null);
     private Consumer<LogState> compactionObserver = _ -> {};
 
     public StoreJournal(StoreContext context, DirectoryIdentity identity, StoreLoader loader, WalProof proof)
@@ -131,8 +132,10 @@ public final class StoreJournal {
     }
 
     /** The index reaches the WAL only with the next change, so that an idle broker writes nothing. */
-    public void recordMetadataIndex(long index) {
-        metadataIndex = Math.max(metadataIndex, index);
+    public void recordMetadataIndex(long index, ActivationStamp activation) {
+        if (index > metadataEntry.metadataIndex()) {
+            metadataEntry = new WalEntry.RecordMetadataIndex(index, activation);
+        }
     }
 
     public void applyEntry(WalEntry entry) {
@@ -227,10 +230,9 @@ public final class StoreJournal {
     }
 
     private void writeMetadataIndex() {
-        if (metadataIndex > state.getMetadataIndex()) {
-            WalEntry entry = new WalEntry.RecordMetadataIndex(metadataIndex);
-            state.applyEntry(entry);
-            wal.appendEntry(entry, state.getFeatureVersion());
+        if (metadataEntry.metadataIndex() > state.getMetadataIndex()) {
+            state.applyEntry(metadataEntry);
+            wal.appendEntry(metadataEntry, state.getFeatureVersion());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.storage.log;
 
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.DirectoryIdentity;
@@ -31,6 +32,7 @@ public final class StoreState {
     private List<LogState> dirtyLogs = new ArrayList<>();
     private Map<String, PartitionId> offeredFiles = new LinkedHashMap<>();
     private long metadataIndex;
+    private @Nullable ActivationStamp activation;
     private int featureVersion;
     private long residentProducerCount;
     private boolean allPartitionsDamaged;
@@ -38,6 +40,7 @@ public final class StoreState {
     public StoreState(Checkpoint checkpoint) {
         checkpoint.logs().forEach(image -> logs.put(image.partitionId(), new LogState(image)));
         metadataIndex = checkpoint.metadataIndex();
+activation = checkpoint.activation();
         featureVersion = checkpoint.featureVersion();
         allPartitionsDamaged = checkpoint.allPartitionsDamaged();
         damagedPartitions.addAll(checkpoint.damagedPartitions());
@@ -72,6 +75,10 @@ public final class StoreState {
         return metadataIndex;
     }
 
+    public @Nullable ActivationStamp findActivation() {
+        return activation;
+    }
+
     public boolean areAllPartitionsDamaged() {
         return allPartitionsDamaged;
     }
@@ -93,7 +100,7 @@ public final class StoreState {
                 metadataIndex,
                 allPartitionsDamaged,
                 listDamagedPartitions(),
-                provenProcessIds);
+                provenProcessIds, activation);
     }
 
     public void markAllPartitionsDamaged() {
@@ -160,7 +167,10 @@ public final class StoreState {
                 damagedPartitions.remove(delete.partitionId());
             }
             case WalEntry.RaiseFeatureVersion raise -> featureVersion = raise.featureVersion();
-            case WalEntry.RecordMetadataIndex record -> metadataIndex = record.metadataIndex();
+            case WalEntry.RecordMetadataIndex record -> {
+metadataIndex = record.metadataIndex();
+activation = record.activation();
+}
             case WalEntry.MarkDamaged mark -> damagedPartitions.add(mark.partitionId());
             case WalEntry.BeginIncarnation begin -> {
                 allPartitionsDamaged &= !begin.allPartitionsReported();

@@ -1,5 +1,6 @@
 package io.epochlog.storage.maintenance;
 
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.MediaErrors;
@@ -42,6 +43,7 @@ public final class CheckpointJob {
     private final boolean canRepairEvidence;
     private final int featureVersion;
     private final long metadataIndex;
+    private final @Nullable ActivationStamp activation;
     private final boolean allPartitionsDamaged;
     private final List<PartitionId> damagedPartitions;
     private final Map<String, PartitionId> offeredFiles;
@@ -102,6 +104,7 @@ public final class CheckpointJob {
         this.view = view;
         featureVersion = state.getFeatureVersion();
         metadataIndex = state.getMetadataIndex();
+activation = state.findActivation();
         allPartitionsDamaged = state.areAllPartitionsDamaged();
         damagedPartitions = state.listDamagedPartitions();
         offeredFiles = state.takeOfferedFiles();
@@ -243,7 +246,7 @@ public final class CheckpointJob {
                         plan.getExtents(),
                         releasedSegments,
                         featureVersion,
-                        extentCount),
+                        extentCount, activation),
                 obsoleteFiles);
     }
 

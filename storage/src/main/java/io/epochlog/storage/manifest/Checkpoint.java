@@ -1,5 +1,7 @@
 package io.epochlog.storage.manifest;
 
+import org.jspecify.annotations.Nullable;
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
@@ -21,6 +23,7 @@ import java.util.List;
  * @param releasedSegments the segments with references that no log has any more, and that {@link FileCleanup} may not have
  *     deleted yet
  * @param extentCount the number of extents that checkpoints have adopted from feature version 2 on
+ * @param activation that of the image at {@code metadataIndex}
  */
 public record Checkpoint(
         long number,
@@ -32,7 +35,8 @@ public record Checkpoint(
         List<Extent> newExtents,
         List<ReleasedSegment> releasedSegments,
         @Since(2) int featureVersion,
-        @Since(2) long extentCount) {
+        @Since(2) long extentCount,
+@Since(4) @Nullable ActivationStamp activation) {
     public static final MirroredRecord<Checkpoint> FORMAT =
             new MirroredRecord<>(0x454C4350, 2, Codec.deriveFrom(Checkpoint.class));
 
@@ -42,7 +46,7 @@ public record Checkpoint(
 
     public static Checkpoint createEmpty(int featureVersion) {
         return new Checkpoint(
-                0, new WalCursor(0, 0, 0, 0), 0, false, List.of(), List.of(), List.of(), List.of(), featureVersion, 0);
+                0, new WalCursor(0, 0, 0, 0), 0, false, List.of(), List.of(), List.of(), List.of(), featureVersion, 0, null);
     }
 
     public Checkpoint withLogs(List<LogImage> newLogs, List<ReleasedSegment> newReleasedSegments) {
@@ -56,7 +60,7 @@ public record Checkpoint(
                 newExtents,
                 newReleasedSegments,
                 featureVersion,
-                extentCount);
+                extentCount, activation);
     }
 
     /** Returns the extents that segments may refer to. The result is complete for IDs up to {@code maxExtentId}. */

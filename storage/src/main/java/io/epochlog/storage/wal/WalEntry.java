@@ -1,5 +1,7 @@
 package io.epochlog.storage.wal;
 
+import org.jspecify.annotations.Nullable;
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Since;
@@ -43,9 +45,9 @@ public sealed interface WalEntry {
     @WireTag(5)
     record DeleteLog(PartitionId partitionId) implements WalEntry {}
 
-    /** Raises the persisted metadata index (R13). */
+    /** Raises the persisted metadata index (R13), and names the history that it belongs to (R16). */
     @WireTag(6)
-    record RecordMetadataIndex(long metadataIndex) implements WalEntry {}
+    record RecordMetadataIndex(long metadataIndex, @Since(4) @Nullable ActivationStamp activation) implements WalEntry {}
 
     /** Adds a partition to the disk report (R2). */
     @WireTag(7)
