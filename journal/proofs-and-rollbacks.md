@@ -86,6 +86,20 @@ A descendant never has a lower time, so no clock causes a wrong refusal. A clock
 A declaration of loss counts as an acceptance, so replicas no longer depend on the 16,384 epochs. A recovery forgets the activations and acceptances,
 which leaves one known issue.
 
+## Producer IDs after a rollback
+
+A second restore of one snapshot repeated the first one's IDs whatever the margin was. No rule excludes a repetition, since the lost history can be any
+continuation of the same disks. The counter has 40 bits below a principal's index.
+
+| Option | Result |
+|---|---|
+| Reserve IDs ahead | Not built: a snapshot can be older than any reservation |
+| Tie the counter to the wall clock, and limit allocations to that rate | Not built: clocks jump, and 2^40 IDs last 30 years only at one block an hour |
+| Skip a random number below 2^32 | Not built: the IDs run out after about 500 markers |
+| **Keep the margin, and skip up to 1/256 of the remaining IDs at random** | Chosen. The offset is not aligned to blocks, whose IDs are mostly unused. By calculation, 14% remain after 1,000 markers, apart from the margins |
+
+This has no model: it is a probability, not a protocol.
+
 ## A forced election after a recovery
 
 It now waits for every replica or its declared loss. I also built a cut at the leader's high watermark for the case that a replica is declared

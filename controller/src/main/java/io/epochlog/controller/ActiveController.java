@@ -152,8 +152,8 @@ final class ActiveController {
             }
             recordActivation(batch);
             SecurityOperations.createDecoySecretIfAbsent(batch, runtime.random());
-            batch.addRecord(
-                    new ControllerRecord.SetNextProducerId(batch.getState().getNextProducerId()));
+            batch.addRecord(new ControllerRecord.SetNextProducerId(
+                    RollbackGuard.selectNextProducerId(batch.getState(), activationId)));
             if (allControllersRestarted) {
                 unconfirmedBrokers.recordRestart(batch);
             }

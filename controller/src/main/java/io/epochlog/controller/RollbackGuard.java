@@ -23,6 +23,11 @@ final class RollbackGuard {
     /** Five blocks. A broker takes one at each start, and a running producer can have an ID from a lost block. */
     private static final long SKIPPED_PRODUCER_IDS_PER_BROKER = 20_000_000;
 
+    /** Above this, the counter would reach the bits of a principal's index. */
+    private static final long PRODUCER_ID_COUNTER_LIMIT = 1L << 40;
+
+    private static final int PRODUCER_ID_RANGE_DIVISOR = 256;
+
     private final BrokerReports reports;
     private final FailureDetector detector;
     private final LeaderElections elections;
@@ -50,6 +55,18 @@ final class RollbackGuard {
         records.add(new ControllerRecord.SetNextProducerId(
                 state.getNextProducerId() + SKIPPED_PRODUCER_IDS_PER_BROKER * brokerIds.size()));
         return records;
+    }
+
+    /**
+     * Returns the first producer ID of an activation. A lost history can have passed any fixed margin, or have begun with the same
+     * marker, so a random number of IDs is skipped too. Its range is a fraction of the remaining IDs, which therefore never run out by it.
+     */
+    static long selectNextProducerId(ControllerState state, long randomValue) {
+        long producerId = state.getNextProducerId();
+        long remainingCount = PRODUCER_ID_COUNTER_LIMIT - producerId % PRODUCER_ID_COUNTER_LIMIT;
+        return isAwaitingBrokers(state)
+                ? producerId + Math.floorMod(randomValue, remainingCount / PRODUCER_ID_RANGE_DIVISOR + 1)
+                : producerId;
     }
 
     /** Returns whether it is still open if the ISR is valid. Until then it gets no new leader, member or assignment. */

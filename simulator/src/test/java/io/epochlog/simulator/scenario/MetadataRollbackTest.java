@@ -1,5 +1,6 @@
 package io.epochlog.simulator.scenario;
 
+import java.util.stream.Stream;
 import java.util.Set;
 import io.epochlog.controller.client.RegistrationException;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,7 +18,6 @@ import io.epochlog.simulator.ControllerLayout;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -194,21 +194,27 @@ final class MetadataRollbackTest {
         assertThat(allocateProducerId()).isGreaterThan(lostProducerId);
     }
 
-    /** The marker skips five blocks for each of the three brokers. */
+    /** The marker's margin is five blocks for each of the three brokers. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void producerIdsOfTwentyLostBlocksAreNotAllocatedAgain() {
-        List<Long> lostProducerIds = new ArrayList<>();
-        long producerId = Scenario.runSetUp(() -> {
-            Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
-            while (lostProducerIds.size() < 20) {
-                lostProducerIds.add(allocateProducerId());
-            }
-            restartOnSnapshots(snapshots);
-            return allocateProducerId();
-        });
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+        List<Long> lostProducerIds = Stream.generate(this::allocateProducerId).limit(20).toList();
 
-        assertThat(lostProducerIds).doesNotContain(producerId);
+        restartOnSnapshots(snapshots);
+
+        assertBlockIsUnused(allocateProducerId(), lostProducerIds);
+    }
+
+    /** Each lost history begins with the same marker, so no margin helps. */
+    @Test
+    void producerIdsDifferBetweenRestoresOfOneSnapshot() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+        restartOnSnapshots(snapshots);
+        long lostProducerId = allocateProducerId();
+
+        restartOnSnapshots(snapshots);
+
+        assertBlockIsUnused(allocateProducerId(), List.of(lostProducerId));
     }
 
     @Test
@@ -399,6 +405,10 @@ final class MetadataRollbackTest {
         snapshots.forEach(
                 (nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
         startNodes(nodeIds);
+    }
+
+    private static void assertBlockIsUnused(long firstProducerId, List<Long> lostFirstProducerIds) {
+        assertThat(lostFirstProducerIds).noneMatch(lostId -> Math.abs(lostId - firstProducerId) < 4_000_000);
     }
 
     private long allocateProducerId() {
