@@ -209,6 +209,7 @@ final class MetadataRollbackTest {
     @Test
     void producerIdsDifferBetweenRestoresOfOneSnapshot() {
         Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+        stopNodes(CONTROLLER_IDS, SimulatedNode::reboot);
         restartOnSnapshots(snapshots);
         long lostProducerId = allocateProducerId();
 
@@ -272,22 +273,22 @@ final class MetadataRollbackTest {
         assertRefusalAndRebuild(C, 10);
     }
 
-    /** A generation descends from every earlier image. */
+    /** A generation descends from every earlier image. The logs are then ambiguous, and a forced election takes that of broker C. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void diskOfAnAbandonedHistoryWinsNoElectionAfterARecovery() {
         SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(this::abandonHistory);
 
-        scenario.getNode(C).losePower();
+        stopNodes(List.of(A, B, C), SimulatedNode::losePower);
         scenario.getNode(C).getDisk().restoreBlockSnapshot(abandonedSnapshot);
         expectRefusal(C);
         scenario.cluster.restoreControllers(Map.of());
-        startNodes(List.of(C));
+        startNodes(List.of(A, B, C));
         scenario.waitUntil(scenario.cluster.startRecovery(100, Set.of(), 1_000)::isDone);
         scenario.cluster.endRecovery();
-        scenario.runForMs(2_000);
+        scenario.runForMs(10_000);
 
-        assertThat(scenario.getLog(A).getLogEndOffset()).isEqualTo(10);
+        assertThat(scenario.getLeaderId()).isIn(A, B);
     }
 
     /** The refusal does not depend on the number of lost epochs. */
