@@ -50,6 +50,20 @@ A model that made none of the changes read every hunk that removes a line from a
 | `ClusterFixture` reports no crashed node for a skipped test | As strict for every test that runs |
 | All others | Moved code and new arguments |
 
+## Review of the controller's modules
+
+A model that made none of the resolutions read those of `controller`, `metadata`, `raft`, `broker` and `launcher` (607 lines of diff). It found no lost fix.
+
+| Resolution | Verdict |
+|---|---|
+| `TopicOperations` lost the branch's `checkReplicaCounts` | Main's `checkLimits` covers both callers, after the assignments are extended |
+| Provisional clusters were removed from `DescentGuard` and the allocation of producer IDs | `cluster init` now prevents that second cluster |
+| `ChangeOrder` gained cluster-wide settings, quotas and protections | Needed: otherwise a delayed request could undo them |
+| `MetadataImage` keeps both main's `firstEpoch` and the branch's shared defaults, also in `applyDefaults` | Correct |
+| `DeleteRecords` and `ControllerError` have main's additions first | Correct; version 3 keeps its format |
+| `checkFeatureVersion4` refuses three settings that the branch allowed at version 2 | 0.3.3 accepted no other value for them, so no existing topic is affected |
+| `LineageReporter` lost its check for an empty history | An empty history starts at 0, so the result is the same |
+
 ## Second review of storage and replication
 
 The first review had not read `LogFlush`, the WAL, the manifest or `storage/transaction`, and only parts of `replication`. A model that made none of the
