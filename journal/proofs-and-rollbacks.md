@@ -83,8 +83,8 @@ Two restores of one snapshot are symmetric, so no counter can order their epochs
 | **Activations have increasing times; refuse a foreign disk that is older than the broker's last acceptance** | Chosen. 300,000 seeds pass with 92,915 refusals and no skipped epochs |
 
 A descendant never has a lower time, so no clock causes a wrong refusal. A clock that is behind the abandoned history turns the refusal into a halt.
-A declaration of loss counts as an acceptance, so replicas no longer depend on the 16,384 epochs. A recovery forgets the activations and acceptances,
-which leaves one known issue.
+A declaration of loss counts as an acceptance, so replicas no longer depend on the 16,384 epochs. The acceptances were first in the controllers' own state. A recovery
+then forgot them, and found the logs ambiguous, so they moved into the image, and each generation keeps its predecessors'. The model has no recovery.
 
 ## Producer IDs after a rollback
 

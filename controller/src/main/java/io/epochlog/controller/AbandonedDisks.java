@@ -1,33 +1,38 @@
 package io.epochlog.controller;
 
 import io.epochlog.controller.protocol.MetadataReport;
-import io.epochlog.controller.state.BrokerEvidence;
-import io.epochlog.controller.state.ControllerRecord;
-import io.epochlog.controller.state.ControllerState;
-import org.jspecify.annotations.Nullable;
+import io.epochlog.metadata.GenerationHistory;
+import io.epochlog.metadata.ImageStamp;
+import io.epochlog.metadata.MetadataHistory;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import java.util.Objects;
 
 /**
- * R16: after a rollback, elections proceed once a broker has returned on a disk of the remaining history, or is declared lost. They
- * can reuse the epochs of the lost history, so a disk of that history is <i>abandoned</i> from then on. It must neither join nor halt
- * the cluster: in a recovery, its epochs would win over records that were acknowledged since.
+ * R16: a disk that is abandoned (see {@link GenerationHistory}) must neither join nor halt the cluster, because its epochs would win over
+ * records that were acknowledged since.
  */
 final class AbandonedDisks {
     private AbandonedDisks() {}
 
-    /** Call when elections no longer wait for a newer disk of the broker. A registration records that by itself. */
+    /** Call when elections no longer wait for a newer disk of the broker. Below feature version 4, activations have the time 0. */
     static void recordAcceptance(WriteBatch batch, int brokerId) {
-        batch.addRecord(new ControllerRecord.PutEvidence(
-                brokerId,
-                batch.getState().getEvidence(brokerId).withAcceptanceTimeMs(batch.getImage().getHistory().getActivationTimeMs())));
+        MetadataHistory history = batch.getImage().getHistory();
+        if (history.getActivationTimeMs() > history.acceptanceTimesMs().getOrDefault(brokerId, 0L)) {
+            batch.changeImage(new MetadataRecord.SetAcceptanceTime(brokerId, history.getActivationTimeMs()));
+        }
     }
 
-    /** Returns why the sender of {@code report} must stop, or null. The answer holds also if {@code state} lags. */
-    static @Nullable String findRefusalReason(ControllerState state, int brokerId, MetadataReport report) {
-        BrokerEvidence evidence = state.findEvidence(brokerId);
-        return evidence != null && report.hasDivergedBefore(state.getImage(), evidence.acceptanceTimeMs())
-                ? "the data directory of brokerId=" + brokerId
-                        + " has metadata that a rollback of the controllers has lost, and the cluster has since continued with"
-                        + " another directory or declared that broker lost; move this directory aside, and start on an empty one"
-                : null;
+    static boolean isAbandoned(MetadataImage image, int brokerId, MetadataReport report) {
+        ImageStamp newestImage = report.newestImage();
+        return newestImage != null
+                && Objects.equals(report.clusterId(), image.getClusterId())
+                && image.listGenerationHistories().stream().anyMatch(history -> history.isAbandoned(brokerId, newestImage));
+    }
+
+    static String describeRefusal(int brokerId) {
+        return "the data directory of brokerId=" + brokerId
+                + " has metadata that a rollback of the controllers has lost, and the cluster has since continued with"
+                + " another directory or declared that broker lost; move this directory aside, and start on an empty one";
     }
 }

@@ -81,7 +81,8 @@ final class BrokerMembership {
                         false,
                         decommissioning,
                         null,
-                        movedIncarnation, batch.getImage().getHistory().getActivationTimeMs())));
+                        movedIncarnation)));
+        AbandonedDisks.recordAcceptance(batch, brokerId);
         exits.recordRange(batch, brokerId, endedRange);
         batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
         batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));

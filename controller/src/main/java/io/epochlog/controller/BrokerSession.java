@@ -156,14 +156,16 @@ final class BrokerSession {
         return false;
     }
 
+    /** Stops the sender of {@code report} if its disk is abandoned. */
     void refuseAbandonedDisk(MetadataReport report) {
-        String reason = AbandonedDisks.findRefusalReason(controller.getCommittedState(), brokerId, report);
-        if (reason != null) {
-            LOG.warn("Refused a broker: {}", reason);
-            // After a recovery, the broker drops the messages of a controller that has not announced its generation.
-            sendStatus();
-            sendMessage(new ControllerMessage.Refused(ControllerMessage.Refused.ANY_INCARNATION, reason));
+        if (!AbandonedDisks.isAbandoned(controller.getCommittedState().getImage(), brokerId, report)) {
+            return;
         }
+        String reason = AbandonedDisks.describeRefusal(brokerId);
+        LOG.warn("Refused a broker: {}", reason);
+        // After a recovery, the broker drops the messages of a controller that has not announced its generation.
+        sendStatus();
+        sendMessage(new ControllerMessage.Refused(ControllerMessage.Refused.ANY_INCARNATION, reason));
     }
 
     private void handleHeartbeat(BrokerMessage.Heartbeat heartbeat) {

@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,19 +34,19 @@ final class ControlService {
     private final ControllerSettings settings;
     private final DeltaLog deltaLog;
     private final BrokerReports reports;
-    private final Predicate<MetadataReport> reportListener;
+    private final BiPredicate<Integer, MetadataReport> reportListener;
     private final Set<Link> links = new LinkedHashSet<>();
     private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
     private @Nullable String inactiveReason;
     private long remainingQueryTicks;
     private Map<Integer, Endpoint> controllerEndpoints = Map.of();
 
-    /** {@code reportListener} gets each report, and returns whether its broker may be served. */
+    /** {@code reportListener} gets each report with its broker ID, and returns whether its broker may be served. */
     ControlService(
             ControllerSettings settings,
             DeltaLog deltaLog,
             BrokerReports reports,
-            Predicate<MetadataReport> reportListener) {
+            BiPredicate<Integer, MetadataReport> reportListener) {
         this.reports = reports;
         this.reportListener = reportListener;
         this.settings = settings;
@@ -200,7 +200,7 @@ final class ControlService {
                                 heartbeat.imageIndex(),
                                 heartbeat.imageIndex(),
                                 MetadataReport.NO_IMAGE,
-                                0, 0, null));
+                                0, null));
             }
             if (message instanceof BrokerMessage.Ping ping) {
                 if (ping.requestsContacts()) {
@@ -215,7 +215,7 @@ final class ControlService {
                 if (!reportsByHeartbeat) {
                     reports.putReport(connection, report);
                 }
-                refusing = !reportListener.test(report);
+                refusing = !reportListener.test(connection.getRemoteNodeId(), report);
                 if (refusing && session != null) {
                     session.refuseAbandonedDisk(report);
                 }

@@ -196,7 +196,10 @@ public final class ControllerNode {
     }
 
     /** Returns whether the broker may be served. Only the leader can judge that, since a standby lags. */
-    private boolean handleReport(MetadataReport report) {
+    private boolean handleReport(int brokerId, MetadataReport report) {
+        if (AbandonedDisks.isAbandoned(getImage(), brokerId, report)) {
+            return false;
+        }
         if (activeController == null) {
             return true;
         }

@@ -185,7 +185,7 @@ final class DescentGuard {
 
     private @Nullable String findRefusal(MetadataImage image) {
         Map.Entry<Integer, MetadataReport> refusal = reports.selectBrokerReports((brokerId, report) -> report.refusesImage(image)
-                && AbandonedDisks.findRefusalReason(committedState.get(), brokerId, report) == null).firstEntry();
+                && !AbandonedDisks.isAbandoned(image, brokerId, report)).firstEntry();
         return refusal == null
                 ? null
                 : "the controllers are halted: their metadata (generation=" + image.getGeneration() + ", index="

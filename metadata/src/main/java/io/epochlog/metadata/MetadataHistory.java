@@ -1,5 +1,7 @@
 package io.epochlog.metadata;
 
+import org.pcollections.TreePMap;
+import org.pcollections.PSortedMap;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,10 +13,12 @@ import java.util.stream.Stream;
  *
  * @param activations the latest activations of controllers in this generation, oldest first. One activation writes each
  *     index at most once, so its random ID and an index identify an image, also after controllers were restored.
+ * @param acceptanceTimesMs see {@link GenerationHistory}
+ * @param earlierGenerations the histories of the images that recoveries have continued, oldest first
  */
 public record MetadataHistory(
-        List<MetadataRecord.BeginActivation> activations, BrokerQuorum quorum, long lastBarrier, long stableBarrier) {
-    static final MetadataHistory EMPTY = new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0);
+        List<MetadataRecord.BeginActivation> activations, BrokerQuorum quorum, long lastBarrier, long stableBarrier, PSortedMap<Integer, Long> acceptanceTimesMs, List<GenerationHistory> earlierGenerations) {
+    static final MetadataHistory EMPTY = new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0, TreePMap.empty(), List.of());
     static final int MAX_ACTIVATION_COUNT = 4_096;
 
     /** Returns 0 before the first recorded activation. */
@@ -61,17 +65,17 @@ public record MetadataHistory(
                 && recoveryBarrier > stableBarrier;
     }
 
-    /** Returns whether this history, which ends at {@code lastIndex}, passes through an image. */
-    boolean containsImage(long lastIndex, long activationId, long index) {
-        long endIndex = lastIndex;
-        for (MetadataRecord.BeginActivation activation : activations.reversed()) {
-            if (activation.activationId() == activationId) {
-                return index <= endIndex;
-            }
-            endIndex = activation.previousIndex();
-        }
-        // An image older than every retained activation cannot be checked, and must not halt the cluster.
-        return index <= endIndex && (activationId == 0 || activations.size() == MAX_ACTIVATION_COUNT);
+    GenerationHistory getCurrentGeneration(long lastIndex) {
+        return new GenerationHistory(lastIndex, activations, acceptanceTimesMs);
+    }
+
+    MetadataHistory withAcceptanceTime(MetadataRecord.SetAcceptanceTime acceptance) {
+        return new MetadataHistory(activations, quorum, lastBarrier, stableBarrier, acceptanceTimesMs.plus(acceptance.brokerId(), acceptance.timeMs()), earlierGenerations);
+    }
+
+    MetadataHistory addEarlierGeneration(GenerationHistory generation) {
+        return new MetadataHistory(activations, quorum, lastBarrier, stableBarrier, acceptanceTimesMs,
+                Stream.concat(earlierGenerations.stream(), Stream.of(generation)).toList());
     }
 
     MetadataHistory addActivation(MetadataRecord.BeginActivation activation) {
@@ -81,20 +85,22 @@ public record MetadataHistory(
                         .toList(),
                 quorum,
                 lastBarrier,
-                stableBarrier);
+                stableBarrier, acceptanceTimesMs, earlierGenerations);
     }
 
     MetadataHistory withQuorum(BrokerQuorum newQuorum) {
-        return new MetadataHistory(activations, newQuorum, lastBarrier, stableBarrier);
+        return new MetadataHistory(activations, newQuorum, lastBarrier, stableBarrier, acceptanceTimesMs, earlierGenerations);
     }
 
     MetadataHistory withBarriers(MetadataRecord.SetBarriers barriers) {
-        return new MetadataHistory(activations, quorum, barriers.lastBarrier(), barriers.stableBarrier());
+        return new MetadataHistory(activations, quorum, barriers.lastBarrier(), barriers.stableBarrier(), acceptanceTimesMs, earlierGenerations);
     }
 
     void addRecords(List<MetadataRecord> records) {
         if (!equals(EMPTY)) {
+            earlierGenerations.forEach(generation -> records.add(new MetadataRecord.AddEarlierGeneration(generation)));
             records.addAll(activations);
+            acceptanceTimesMs.forEach((brokerId, timeMs) -> records.add(new MetadataRecord.SetAcceptanceTime(brokerId, timeMs)));
             records.add(new MetadataRecord.SetBrokerQuorum(quorum));
             records.add(new MetadataRecord.SetBarriers(lastBarrier, stableBarrier));
         }

@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import java.util.stream.Stream;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -99,7 +100,20 @@ public final class MetadataImage {
     /** R16: returns whether this image equals or continues another. A generation continues every earlier one. */
     public boolean descendsFrom(long activationId, long imageIndex) {
         return Generations.extractFromIndex(imageIndex) < getGeneration()
-                || history.containsImage(index, activationId, imageIndex);
+                || getGenerationHistory().containsImage(activationId, imageIndex);
+    }
+
+    public GenerationHistory getGenerationHistory() {
+        return history.getCurrentGeneration(index);
+    }
+
+    /** Returns the histories of all generations that have recorded one, oldest first. */
+    public List<GenerationHistory> listGenerationHistories() {
+        return Stream.concat(history.earlierGenerations().stream(), Stream.of(getGenerationHistory())).toList();
+    }
+
+    public ImageStamp getStamp() {
+        return new ImageStamp(index, history.getActivationStamp());
     }
 
     public boolean descendsFrom(MetadataImage other) {
@@ -210,6 +224,8 @@ public final class MetadataImage {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
                 case MetadataRecord.SetFeatureVersion(int version) -> newFeatureVersion = version;
                 case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
+                case MetadataRecord.SetAcceptanceTime acceptance -> newHistory = newHistory.withAcceptanceTime(acceptance);
+                case MetadataRecord.AddEarlierGeneration(GenerationHistory generation) -> newHistory = newHistory.addEarlierGeneration(generation);
                 case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
                 case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
                 case MetadataRecord.SetRetentionCheckpoint checkpoint -> newCheckpoint = checkpoint;

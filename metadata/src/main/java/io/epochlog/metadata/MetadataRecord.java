@@ -69,6 +69,16 @@ public sealed interface MetadataRecord {
         }
     }
 
+    /** See {@link GenerationHistory}. */
+    @WireTag(103)
+    @Since(4)
+    record SetAcceptanceTime(int brokerId, long timeMs) implements MetadataRecord {}
+
+    /** Written by a recovery. */
+    @WireTag(104)
+    @Since(4)
+    record AddEarlierGeneration(GenerationHistory generation) implements MetadataRecord {}
+
     @WireTag(101)
     @Since(2)
     record SetBrokerQuorum(BrokerQuorum quorum) implements MetadataRecord {}

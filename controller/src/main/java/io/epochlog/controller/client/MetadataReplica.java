@@ -1,5 +1,6 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.controller.protocol.ControllerMessage;
@@ -26,7 +27,7 @@ final class MetadataReplica {
     private MetadataImage publishedImage = MetadataImage.EMPTY;
     private long minimumIndex;
     private int registeredGeneration;
-    private MetadataReport.@Nullable WalImage walImage;
+    private @Nullable ImageStamp walImage;
     /** That of the broker's logs, which at feature version 1 is the only one on disk. */
     private @Nullable UUID directoryClusterId;
 
@@ -52,13 +53,13 @@ final class MetadataReplica {
                 receivedImage.getIndex(),
                 Math.max(minimumIndex, receivedImage.getIndex()),
                 store.getPersistedBarrier(),
-                receivedImage.getHistory().getRecoveryBarrier(), receivedImage.getHistory().getActivationTimeMs(), walImage);
+                receivedImage.getHistory().getRecoveryBarrier(), store.hasImage() && (walImage == null || walImage.index() <= receivedImage.getIndex()) ? receivedImage.getStamp() : walImage);
     }
 
     void recordDiskReport(DiskReport report) {
         directoryClusterId = report.clusterId();
         ActivationStamp activation = report.activation();
-        walImage = activation == null ? null : new MetadataReport.WalImage(report.metadataIndex(), activation);
+        walImage = activation == null ? null : new ImageStamp(report.metadataIndex(), activation);
         raiseMinimumIndex(report.metadataIndex());
     }
 

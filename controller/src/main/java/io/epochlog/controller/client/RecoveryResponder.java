@@ -87,6 +87,6 @@ final class RecoveryResponder implements PeerListener {
                 image.getHistory().quorum(),
                 endpoints,
                 imageRequested ? RecordList.encodeImage(image) : List.of(),
-                image.getHistory().getRecoveryBarrier());
+                image.getHistory().getRecoveryBarrier(), image.getStamp(), image.listGenerationHistories());
     }
 }

@@ -1,6 +1,6 @@
 package io.epochlog.controller.protocol;
 
-import io.epochlog.metadata.ActivationStamp;
+import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.codec.Since;
 import java.util.UUID;
@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestIndex the highest index that the broker has acted on; after a restart it can exceed {@code imageIndex}
  * @param persistedBarrier the last barrier that is known to be durable, or {@link #NO_IMAGE}
  * @param recoveryBarrier see {@link io.epochlog.metadata.MetadataHistory#getRecoveryBarrier}
- * @param activationTimeMs that of {@code activationId}
- * @param walImage the last image that the logs have acted on; the broker's copy can be older or lost
+ * @param newestImage the newer of the broker's image and the last one that its logs acted on; null if it has neither
  */
 public record MetadataReport(
         @Nullable UUID clusterId,
@@ -26,10 +25,9 @@ public record MetadataReport(
         long highestIndex,
         long persistedBarrier,
         @Since(3) long recoveryBarrier,
-@Since(4) long activationTimeMs,
-@Since(4) @Nullable WalImage walImage) {
+@Since(4) @Nullable ImageStamp newestImage) {
     public static final long NO_IMAGE = -1;
-    public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0, 0, null);
+    public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0, null);
 
     /** Returns whether {@code image} is of the broker's cluster, and has everything that the broker has seen. */
     public boolean acceptsImage(MetadataImage image) {
@@ -43,24 +41,7 @@ public record MetadataReport(
                 && (generation > image.getGeneration()
                         || highestIndex > image.getIndex()
                         || image.getHistory().lacksBarrier(recoveryBarrier)
-                        || hasImageOutsideHistory(image));
+                        || !image.descendsFrom(activationId, imageIndex)
+                        || (newestImage != null && !image.descendsFrom(newestImage.activation().activationId(), newestImage.index())));
     }
-
-    /**
-     * Returns whether the broker's disk is of a history that left that of {@code image} before its activation at {@code timeMs}. An
-     * image that descends from that activation has no lower time, whatever the clocks show.
-     */
-    public boolean hasDivergedBefore(MetadataImage image, long timeMs) {
-        return refusesImage(image)
-                && generation <= image.getGeneration()
-                && hasImageOutsideHistory(image)
-                && Math.max(activationTimeMs, walImage == null ? 0 : walImage.activation().timeMs()) < timeMs;
-    }
-
-    private boolean hasImageOutsideHistory(MetadataImage image) {
-        return !image.descendsFrom(activationId, imageIndex)
-                || (walImage != null && !image.descendsFrom(walImage.activation().activationId(), walImage.index()));
-    }
-
-    public record WalImage(long index, ActivationStamp activation) {}
 }

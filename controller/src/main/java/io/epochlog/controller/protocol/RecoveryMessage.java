@@ -1,5 +1,8 @@
 package io.epochlog.controller.protocol;
 
+import org.jspecify.annotations.Nullable;
+import io.epochlog.metadata.GenerationHistory;
+import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
@@ -44,6 +47,13 @@ public sealed interface RecoveryMessage {
             BrokerQuorum quorum,
             Map<Integer, Endpoint> brokerEndpoints,
             List<ByteBuffer> recordLists,
-            @Since(3) long recoveryBarrier)
-            implements RecoveryMessage {}
+            @Since(3) long recoveryBarrier,
+@Since(4) @Nullable ImageStamp stamp,
+@Since(4) List<GenerationHistory> histories)
+            implements RecoveryMessage {
+        public boolean showsAsAbandoned(int brokerId, StoredImage other) {
+            ImageStamp otherStamp = other.stamp;
+            return otherStamp != null && clusterId.equals(other.clusterId) && histories.stream().anyMatch(history -> history.isAbandoned(brokerId, otherStamp));
+        }
+    }
 }

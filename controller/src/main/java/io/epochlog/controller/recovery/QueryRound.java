@@ -1,5 +1,6 @@
 package io.epochlog.controller.recovery;
 
+import io.epochlog.controller.protocol.RecoveryMessage.StoredImage;
 import io.epochlog.controller.protocol.RecoveryMessage;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
@@ -39,8 +40,18 @@ final class QueryRound<M> {
             RecoveryMessage.Query query,
             long timeoutMs,
             Consumer<Map<Integer, RecoveryMessage>> callback) {
-        new QueryRound<>(runtime.loop(), RecoveryMessage.CODEC, nodes.isEmpty() ? 0 : timeoutMs, callback)
+        new QueryRound<>(runtime.loop(), RecoveryMessage.CODEC, nodes.isEmpty() ? 0 : timeoutMs, answers -> callback.accept(omitAbandonedImages(answers)))
                 .sendQuery(runtime.network(), nodes, PeerService.RECOVERY, query);
+    }
+
+    /** R16: an image that another broker's history shows as abandoned counts as none, however high its index is. */
+    private static Map<Integer, RecoveryMessage> omitAbandonedImages(Map<Integer, RecoveryMessage> answers) {
+        Map<Integer, RecoveryMessage> remainingAnswers = new TreeMap<>(answers);
+        remainingAnswers.replaceAll((brokerId, answer) -> answer instanceof StoredImage stored
+                        && answers.values().stream().anyMatch(other -> other instanceof StoredImage witness && witness.showsAsAbandoned(brokerId, stored))
+                ? new RecoveryMessage.NoImage()
+                : answer);
+        return remainingAnswers;
     }
 
     void sendQuery(PeerNetwork network, Map<Integer, Endpoint> nodes, PeerService service, M query) {

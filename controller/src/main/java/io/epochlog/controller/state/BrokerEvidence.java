@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param declaredLost whether an operator declared the latest incarnation lost
  * @param endedIncarnations incarnations that are proven or declared to acknowledge no more writes
  * @param movedIncarnation the latest incarnation that began on another host than a predecessor that may still run, or 0
- * @param acceptanceTimeMs the time of the last activation that accepted the broker's disk, or the declaration of its loss (R16)
  */
 public record BrokerEvidence(
         Registration registration,
@@ -25,30 +24,25 @@ public record BrokerEvidence(
         boolean declaredLost,
         boolean decommissioning,
         @Since(4) @Nullable IncarnationRange endedIncarnations,
-@Since(4) long movedIncarnation,
-@Since(4) long acceptanceTimeMs) {
+@Since(4) long movedIncarnation) {
     public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
-        this(registration, losses, declaredLost, decommissioning, null, 0, 0);
+        this(registration, losses, declaredLost, decommissioning, null, 0);
     }
 
     public BrokerEvidence withEndedIncarnations(IncarnationRange value) {
-        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, value, movedIncarnation, acceptanceTimeMs);
+        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, value, movedIncarnation);
     }
 
     public BrokerEvidence withMovedIncarnation(long value) {
-        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, endedIncarnations, value, acceptanceTimeMs);
-    }
-
-    public BrokerEvidence withAcceptanceTimeMs(long value) {
-        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, endedIncarnations, movedIncarnation, value);
+        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, endedIncarnations, value);
     }
 
     public BrokerEvidence withDeclaredLost(boolean value) {
-        return new BrokerEvidence(registration, losses, value, decommissioning, endedIncarnations, movedIncarnation, acceptanceTimeMs);
+        return new BrokerEvidence(registration, losses, value, decommissioning, endedIncarnations, movedIncarnation);
     }
 
     public BrokerEvidence withDecommissioning(boolean value) {
-        return new BrokerEvidence(registration, losses, declaredLost, value, endedIncarnations, movedIncarnation, acceptanceTimeMs);
+        return new BrokerEvidence(registration, losses, declaredLost, value, endedIncarnations, movedIncarnation);
     }
 
     /**

@@ -23,7 +23,13 @@ final class RollbackMutationTest {
     enum RollbackMutation {
         ABANDONED_DISK_HALTS_CONTROLLERS(
                 "brokerThatWasDeclaredLostAfterARollbackDoesNotReturnWithLostEpochs",
-                Patch.overrideResult("controller.AbandonedDisks#findRefusalReason -> hasDivergedBefore", false)),
+                Patch.overrideResult("controller.AbandonedDisks#isAbandoned -> anyMatch", false)),
+        RECOVERY_ADOPTS_ABANDONED_IMAGE(
+                "abandonedDiskTakesNoPartInARecovery",
+                Patch.overrideResult("controller.protocol.RecoveryMessage$StoredImage#showsAsAbandoned -> anyMatch", false)),
+        RECOVERY_FORGETS_ACCEPTANCES(
+                "abandonedDiskIsRefusedAfterTwoRecoveries",
+                Patch.overrideResult("controller.RecoverySnapshot#encodeSnapshot -> isEmpty", true)),
         ACTIVATION_IN_WAL_IS_IGNORED(
                 "awaitedBrokerWithoutItsImageRevealsTheRollbackAtAnyIndex",
                 Patch.replaceCall("controller.client.MetadataReplica#recordDiskReport -> activation", (code, _) -> code.pop().aconst_null())),

@@ -1,5 +1,7 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.controller.recovery.ClusterRecovery;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.Set;
 import io.epochlog.controller.client.RegistrationException;
@@ -273,22 +275,49 @@ final class MetadataRollbackTest {
         assertRefusalAndRebuild(C, 10);
     }
 
-    /** A generation descends from every earlier image. The logs are then ambiguous, and a forced election takes that of broker C. */
+    /** The abandoned image has the highest barrier. */
+    @Test
+    void abandonedDiskTakesNoPartInARecovery() {
+        SimulatedDisk.Snapshot abandonedSnapshot = abandonBarriers();
+        scenario.cluster.restoreControllers(Map.of());
+        startOnSnapshot(C, abandonedSnapshot);
+
+        assertThat(recoverControllers().sourceNodeId()).isNotEqualTo(C);
+
+        assertRefusalAndRebuild(C, 10);
+    }
+
+    @Test
+    void abandonedDiskIsRefusedAfterTwoRecoveries() {
+        SimulatedDisk.Snapshot abandonedSnapshot = abandonBarriers();
+        for (int recoveryIndex = 0; recoveryIndex < 2; recoveryIndex++) {
+            scenario.cluster.restoreControllers(Map.of());
+            assertThat(recoverControllers().absentBrokerIds()).isEmpty();
+        }
+
+        startOnSnapshot(C, abandonedSnapshot);
+
+        assertRefusalAndRebuild(C, 10);
+    }
+
+    /** The disk passes for one of a later activation, which an undetected rollback has lost. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void diskOfAnAbandonedHistoryWinsNoElectionAfterARecovery() {
-        SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(this::abandonHistory);
+    void diskOfAHistoryWhoseClockWasAheadDoesNotHaltTheControllers() {
+        SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(() -> {
+            Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+            CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).shiftWallClock(3_600_000));
+            stopNodes(CONTROLLER_IDS, SimulatedNode::kill);
+            startNodes(CONTROLLER_IDS);
+            SimulatedDisk.Snapshot snapshot = scenario.getNode(C).getDisk().captureSnapshot();
+            CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).shiftWallClock(-3_600_000));
+            restartOnSnapshots(snapshots);
+            return snapshot;
+        });
 
-        stopNodes(List.of(A, B, C), SimulatedNode::losePower);
-        scenario.getNode(C).getDisk().restoreBlockSnapshot(abandonedSnapshot);
-        expectRefusal(C);
-        scenario.cluster.restoreControllers(Map.of());
-        startNodes(List.of(A, B, C));
-        scenario.waitUntil(scenario.cluster.startRecovery(100, Set.of(), 1_000)::isDone);
-        scenario.cluster.endRecovery();
-        scenario.runForMs(10_000);
+        startOnSnapshot(C, abandonedSnapshot);
 
-        assertThat(scenario.getLeaderId()).isIn(A, B);
+        assertThat(scenario.cluster.findInactiveReason()).isNull();
     }
 
     /** The refusal does not depend on the number of lost epochs. */
@@ -340,6 +369,29 @@ final class MetadataRollbackTest {
             assertThat(allocateProducerId()).isPositive();
         }
         return abandonedSnapshot;
+    }
+
+    /** Like {@link #abandonHistory}, but without elections: the promise checker cannot compare a new generation with epochs that went back. */
+    private SimulatedDisk.Snapshot abandonBarriers() {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+        Stream.generate(this::allocateProducerId).limit(50).forEach(producerId -> assertThat(producerId).isPositive());
+        SimulatedDisk.Snapshot abandonedSnapshot = scenario.getNode(C).getDisk().captureSnapshot();
+        restartOnSnapshots(snapshots);
+        scenario.commitRecords(scenario.getLeaderId(), 7);
+        return abandonedSnapshot;
+    }
+
+    private void startOnSnapshot(int brokerId, SimulatedDisk.Snapshot snapshot) {
+        expectRefusal(brokerId);
+        restartOnSnapshots(Map.of(brokerId, snapshot));
+    }
+
+    private ClusterRecovery.Result recoverControllers() {
+        CompletableFuture<ClusterRecovery.Result> result = scenario.cluster.startRecovery(100, Set.of(), 1_000);
+        scenario.waitUntil(result::isDone);
+        scenario.cluster.endRecovery();
+        scenario.runForMs(10_000);
+        return result.join();
     }
 
     private void runElections(int electionCount) {

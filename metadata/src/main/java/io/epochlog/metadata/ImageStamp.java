@@ -1,0 +1,4 @@
+package io.epochlog.metadata;
+
+/** R16: identifies an image, also among the histories that rollbacks of the controllers create. */
+public record ImageStamp(long index, ActivationStamp activation) {}
