@@ -93,11 +93,11 @@ final class DamageTest {
 
     @Test
     void leaderDiscardsDamagedBatchThatNoFollowerReceived() {
-        assertDamagedBatchIsDiscarded(2);
+        assertDamagedBatchIsDiscarded();
     }
 
     /** The unacknowledged batch before the damaged one remains only if the next leader has it. */
-    private void assertDamagedBatchIsDiscarded(int expectedBatchCount) {
+    private void assertDamagedBatchIsDiscarded() {
         commitBatches(2);
         stopControllers();
         scenario.partitionNode(A, List.of(B, C));
@@ -111,8 +111,10 @@ final class DamageTest {
         scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
         List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 1_000));
         scenario.cluster.startAllNodes();
-        // After its cut, A is not credible, and another proven member leads.
-        awaitIdenticalLogs(expectedBatchCount, REPLICA_IDS);
+        // After its cut, A is not credible. Another proven member leads, with or without a copy of the intact uncommitted batch at offset 2.
+        long startOffset = Objects.requireNonNull(scenario.getState().lastStart()).startOffset();
+        assertThat(startOffset).isBetween(2L, 3L);
+        awaitIdenticalLogs((int) startOffset, REPLICA_IDS);
         assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);
         assertThat(scenario.getNode(A).getDisk().listFiles("quarantine")).isNotEmpty();
     }
@@ -222,7 +224,7 @@ final class DamageTest {
             scenario.recoverBrokers(brokerId);
         }
 
-        assertDamagedBatchIsDiscarded(3);
+        assertDamagedBatchIsDiscarded();
     }
 
     /** Returns a backup of B that lacks offsets 2 to 5, and is not below the WAL position that the controllers recorded. */

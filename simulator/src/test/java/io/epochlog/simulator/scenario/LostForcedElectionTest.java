@@ -175,8 +175,9 @@ final class LostForcedElectionTest {
         scenario.getNode(B).kill();
         scenario.getNode(A).kill();
         SimulatedDisk.Snapshot backup = scenario.getNode(B).getDisk().captureSnapshot();
-        scenario.simulation.getNetwork().unblockAllLinks();
         scenario.awaitLeader(2, C);
+        scenario.awaitLog("1:[0,4) 2:[4,4)", C);
+        scenario.simulation.getNetwork().unblockAllLinks();
         scenario.startBrokers(B);
         scenario.waitUntil(() -> scenario.isEpochCommitted(C, PARTITION_ID));
         scenario.commitRecords(C, 3);
