@@ -102,8 +102,7 @@ class RecoveryTest {
         long firstSequence = empty.walPosition().sequence();
         assertThat(empty.clusterId()).isNull();
         fixture.beginIncarnation();
-        ActivationStamp activation = new ActivationStamp(3, 4);
-fixture.store.recordMetadataIndex(17, activation);
+        fixture.store.recordMetadataIndex(17, new ActivationStamp(3, 4));
         fixture.getLog().startEpoch(1);
         fixture.awaitDurable();
         DiskReport expected = new DiskReport(
@@ -112,7 +111,7 @@ fixture.store.recordMetadataIndex(17, activation);
                 new WalPosition(1, firstSequence + 2),
                 17,
                 false,
-                List.of(), List.of(), activation);
+                List.of());
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.getDiskReport())
                 .usingRecursiveComparison()
@@ -121,6 +120,20 @@ fixture.store.recordMetadataIndex(17, activation);
         fixture.evictCache();
         assertThat(fixture.store.getDiskReport().metadataIndex()).isEqualTo(17);
         assertThat(fixture.store.getDurableWalPosition()).isEqualTo(new WalPosition(1, firstSequence + 3));
+    }
+
+    @Test
+    void reportsActivationFromWalAndCheckpointAtFeatureVersion4() {
+        ActivationStamp activation = new ActivationStamp(3, 4);
+        fixture.store.raiseFeatureVersion(FeatureVersion.V4);
+        fixture.store.recordMetadataIndex(17, activation);
+        fixture.getLog().startEpoch(1);
+        fixture.awaitDurable();
+
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.store.getDiskReport().activation()).isEqualTo(activation);
+        fixture.evictCache();
+        assertThat(fixture.store.getDiskReport().activation()).isEqualTo(activation);
     }
 
     @Test
