@@ -27,7 +27,8 @@ final class AbandonedDisks {
         ImageStamp newestImage = report.newestImage();
         return newestImage != null
                 && Objects.equals(report.clusterId(), image.getClusterId())
-                && image.listGenerationHistories().stream().anyMatch(history -> history.isAbandoned(brokerId, newestImage));
+                && image.listGenerationHistories().stream()
+                        .anyMatch(history -> history.isAbandoned(brokerId, newestImage));
     }
 
     static String describeRefusal(int brokerId) {

@@ -299,7 +299,8 @@ final class ActiveController {
         if (image.getFeatureVersion() >= FeatureVersion.V2 && image.getHistory().getActivationId() != activationId) {
             long timeMs = image.getFeatureVersion() < FeatureVersion.V4
                     ? 0
-                    : Math.max(runtime.loop().getWallClockMs(), image.getHistory().getActivationTimeMs() + 1);
+                    : Math.max(
+                            runtime.loop().getWallClockMs(), image.getHistory().getActivationTimeMs() + 1);
             batch.changeImage(new MetadataRecord.BeginActivation(activationId, image.getIndex(), timeMs));
         }
     }

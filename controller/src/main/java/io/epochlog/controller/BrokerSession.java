@@ -1,8 +1,8 @@
 package io.epochlog.controller;
 
-import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;

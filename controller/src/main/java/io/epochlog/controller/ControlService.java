@@ -19,9 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -200,7 +200,8 @@ final class ControlService {
                                 heartbeat.imageIndex(),
                                 heartbeat.imageIndex(),
                                 MetadataReport.NO_IMAGE,
-                                0, null));
+                                0,
+                                null));
             }
             if (message instanceof BrokerMessage.Ping ping) {
                 if (ping.requestsContacts()) {

@@ -184,8 +184,9 @@ final class DescentGuard {
     }
 
     private @Nullable String findRefusal(MetadataImage image) {
-        Map.Entry<Integer, MetadataReport> refusal = reports.selectBrokerReports((brokerId, report) -> report.refusesImage(image)
-                && !AbandonedDisks.isAbandoned(image, brokerId, report)).firstEntry();
+        Map.Entry<Integer, MetadataReport> refusal = reports.selectBrokerReports((brokerId, report) ->
+                        report.refusesImage(image) && !AbandonedDisks.isAbandoned(image, brokerId, report))
+                .firstEntry();
         return refusal == null
                 ? null
                 : "the controllers are halted: their metadata (generation=" + image.getGeneration() + ", index="

@@ -1,19 +1,19 @@
 package io.epochlog.controller;
 
-import java.util.List;
-import io.epochlog.metadata.PartitionState;
-import io.epochlog.metadata.BrokerState;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.IncarnationRange;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.ExitReport;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -68,15 +68,19 @@ final class ExitEvidence {
      * #assessRegistration}. Only one process can listen on a port, so a successor on the same host and endpoint has no running predecessor there.
      */
     static long findMovedIncarnation(
-            ControllerState state, BrokerIncarnation successor, BrokerMessage.Register message, IncarnationRange endedRange) {
+            ControllerState state,
+            BrokerIncarnation successor,
+            BrokerMessage.Register message,
+            IncarnationRange endedRange) {
         BrokerState previous = state.getImage().findBroker(successor.brokerId());
         if (previous == null || state.getImage().getFeatureVersion() < FeatureVersion.V4) {
             return 0;
         }
         BrokerEvidence evidence = state.getEvidence(successor.brokerId());
         String hostId = evidence.registration().hostId();
-        boolean sameHost = previous.profile().peerEndpoint().equals(message.profile().peerEndpoint())
-                && (hostId == null || hostId.equals(message.hostId()));
+        boolean sameHost =
+                previous.profile().peerEndpoint().equals(message.profile().peerEndpoint())
+                        && (hostId == null || hostId.equals(message.hostId()));
         return sameHost || endedRange.containsIncarnation(previous.identity().incarnation())
                 ? evidence.movedIncarnation()
                 : successor.incarnation();
@@ -92,7 +96,9 @@ final class ExitEvidence {
                 .filter(brokerId -> {
                     BrokerIncarnation member = partition.findIsrMember(brokerId);
                     long movedIncarnation = state.getEvidence(brokerId).movedIncarnation();
-                    return member == null ? isrUnknown && movedIncarnation > 0 : movedIncarnation > member.incarnation();
+                    return member == null
+                            ? isrUnknown && movedIncarnation > 0
+                            : movedIncarnation > member.incarnation();
                 })
                 .toList();
         return movedIds.size() >= (isrUnknown ? 2 : partition.isr().size()) ? movedIds : List.of();

@@ -127,7 +127,8 @@ class ProposalTest {
         assertThat(getLineage(1)).containsExactly(new LineageEntry(1, 5, 0), root);
         assertThat(getLineage(2)).containsExactly(new LineageEntry(2, 10, 0), root);
         assertThat(getLineage(3)).isEmpty();
-        // The power loss is a possible rollback, which skips five blocks for each of the four brokers, and a random number of IDs.
+        // The power loss is a possible rollback, which skips five blocks for each of the four brokers, and a random
+        // number of IDs.
         long skippedCount = cluster.getImage().getHistory().getActivationId() % (((1L << 40) - 240_000_000) / 256 + 1);
         assertThat(cluster.sendRequest(new ControllerRequest.AllocateProducerIds()))
                 .isEqualTo(new ControllerReply.ProducerIdBlock(240_000_000 + skippedCount, 4_000_000));

@@ -104,7 +104,8 @@ final class TestBroker implements BrokerDiskStatus {
                         metadataIndex,
                         false,
                         damagedPartitions,
-                        List.copyOf(provenProcessIds), null),
+                        List.copyOf(provenProcessIds),
+                        null),
                 () -> {
                     clusterId = client.getImage().getClusterId();
                     walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);

@@ -139,8 +139,8 @@ class WriteFencingTest {
         assertThat(cluster.getLeaderId(partitionId)).isEqualTo(-1);
 
         cluster.getBroker(2).node.killWithWatchdog();
-        cluster.sendRequest(
-                new ControllerRequest.DeclareStopped(cluster.getImage().findBroker(2).identity()));
+        cluster.sendRequest(new ControllerRequest.DeclareStopped(
+                cluster.getImage().findBroker(2).identity()));
 
         cluster.waitUntil(() -> cluster.getLeaderId(partitionId) != -1);
     }

@@ -24,7 +24,7 @@ public record DiskReport(
         boolean allPartitionsDamaged,
         List<PartitionId> damagedPartitions,
         @Since(4) List<UUID> provenProcessIds,
-@Since(4) @Nullable ActivationStamp activation) {
+        @Since(4) @Nullable ActivationStamp activation) {
     /** Creates the report of an unproven disk. */
     public DiskReport(
             @Nullable UUID clusterId,
@@ -33,6 +33,14 @@ public record DiskReport(
             long metadataIndex,
             boolean allPartitionsDamaged,
             List<PartitionId> damagedPartitions) {
-        this(clusterId, directoryId, walPosition, metadataIndex, allPartitionsDamaged, damagedPartitions, List.of(), null);
+        this(
+                clusterId,
+                directoryId,
+                walPosition,
+                metadataIndex,
+                allPartitionsDamaged,
+                damagedPartitions,
+                List.of(),
+                null);
     }
 }

@@ -1,9 +1,9 @@
 package io.epochlog.metadata;
 
-import org.pcollections.TreePMap;
-import org.pcollections.PSortedMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /**
  * R16: which images an image descends from, and how much of it a majority of brokers has persisted.
@@ -17,8 +17,14 @@ import java.util.stream.Stream;
  * @param earlierGenerations the histories of the images that recoveries have continued, oldest first
  */
 public record MetadataHistory(
-        List<MetadataRecord.BeginActivation> activations, BrokerQuorum quorum, long lastBarrier, long stableBarrier, PSortedMap<Integer, Long> acceptanceTimesMs, List<GenerationHistory> earlierGenerations) {
-    static final MetadataHistory EMPTY = new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0, TreePMap.empty(), List.of());
+        List<MetadataRecord.BeginActivation> activations,
+        BrokerQuorum quorum,
+        long lastBarrier,
+        long stableBarrier,
+        PSortedMap<Integer, Long> acceptanceTimesMs,
+        List<GenerationHistory> earlierGenerations) {
+    static final MetadataHistory EMPTY =
+            new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0, TreePMap.empty(), List.of());
     static final int MAX_ACTIVATION_COUNT = 4_096;
 
     /** Returns 0 before the first recorded activation. */
@@ -70,12 +76,24 @@ public record MetadataHistory(
     }
 
     MetadataHistory withAcceptanceTime(MetadataRecord.SetAcceptanceTime acceptance) {
-        return new MetadataHistory(activations, quorum, lastBarrier, stableBarrier, acceptanceTimesMs.plus(acceptance.brokerId(), acceptance.timeMs()), earlierGenerations);
+        return new MetadataHistory(
+                activations,
+                quorum,
+                lastBarrier,
+                stableBarrier,
+                acceptanceTimesMs.plus(acceptance.brokerId(), acceptance.timeMs()),
+                earlierGenerations);
     }
 
     MetadataHistory addEarlierGeneration(GenerationHistory generation) {
-        return new MetadataHistory(activations, quorum, lastBarrier, stableBarrier, acceptanceTimesMs,
-                Stream.concat(earlierGenerations.stream(), Stream.of(generation)).toList());
+        return new MetadataHistory(
+                activations,
+                quorum,
+                lastBarrier,
+                stableBarrier,
+                acceptanceTimesMs,
+                Stream.concat(earlierGenerations.stream(), Stream.of(generation))
+                        .toList());
     }
 
     MetadataHistory addActivation(MetadataRecord.BeginActivation activation) {
@@ -85,22 +103,32 @@ public record MetadataHistory(
                         .toList(),
                 quorum,
                 lastBarrier,
-                stableBarrier, acceptanceTimesMs, earlierGenerations);
+                stableBarrier,
+                acceptanceTimesMs,
+                earlierGenerations);
     }
 
     MetadataHistory withQuorum(BrokerQuorum newQuorum) {
-        return new MetadataHistory(activations, newQuorum, lastBarrier, stableBarrier, acceptanceTimesMs, earlierGenerations);
+        return new MetadataHistory(
+                activations, newQuorum, lastBarrier, stableBarrier, acceptanceTimesMs, earlierGenerations);
     }
 
     MetadataHistory withBarriers(MetadataRecord.SetBarriers barriers) {
-        return new MetadataHistory(activations, quorum, barriers.lastBarrier(), barriers.stableBarrier(), acceptanceTimesMs, earlierGenerations);
+        return new MetadataHistory(
+                activations,
+                quorum,
+                barriers.lastBarrier(),
+                barriers.stableBarrier(),
+                acceptanceTimesMs,
+                earlierGenerations);
     }
 
     void addRecords(List<MetadataRecord> records) {
         if (!equals(EMPTY)) {
             earlierGenerations.forEach(generation -> records.add(new MetadataRecord.AddEarlierGeneration(generation)));
             records.addAll(activations);
-            acceptanceTimesMs.forEach((brokerId, timeMs) -> records.add(new MetadataRecord.SetAcceptanceTime(brokerId, timeMs)));
+            acceptanceTimesMs.forEach(
+                    (brokerId, timeMs) -> records.add(new MetadataRecord.SetAcceptanceTime(brokerId, timeMs)));
             records.add(new MetadataRecord.SetBrokerQuorum(quorum));
             records.add(new MetadataRecord.SetBarriers(lastBarrier, stableBarrier));
         }

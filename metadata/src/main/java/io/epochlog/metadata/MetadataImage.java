@@ -1,12 +1,12 @@
 package io.epochlog.metadata;
 
-import java.util.stream.Stream;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -109,7 +109,8 @@ public final class MetadataImage {
 
     /** Returns the histories of all generations that have recorded one, oldest first. */
     public List<GenerationHistory> listGenerationHistories() {
-        return Stream.concat(history.earlierGenerations().stream(), Stream.of(getGenerationHistory())).toList();
+        return Stream.concat(history.earlierGenerations().stream(), Stream.of(getGenerationHistory()))
+                .toList();
     }
 
     public ImageStamp getStamp() {
@@ -224,8 +225,10 @@ public final class MetadataImage {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
                 case MetadataRecord.SetFeatureVersion(int version) -> newFeatureVersion = version;
                 case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
-                case MetadataRecord.SetAcceptanceTime acceptance -> newHistory = newHistory.withAcceptanceTime(acceptance);
-                case MetadataRecord.AddEarlierGeneration(GenerationHistory generation) -> newHistory = newHistory.addEarlierGeneration(generation);
+                case MetadataRecord.SetAcceptanceTime acceptance ->
+                    newHistory = newHistory.withAcceptanceTime(acceptance);
+                case MetadataRecord.AddEarlierGeneration(GenerationHistory generation) ->
+                    newHistory = newHistory.addEarlierGeneration(generation);
                 case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
                 case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
                 case MetadataRecord.SetRetentionCheckpoint checkpoint -> newCheckpoint = checkpoint;

@@ -63,7 +63,8 @@ public sealed interface MetadataRecord {
      */
     @WireTag(100)
     @Since(2)
-    record BeginActivation(long activationId, long previousIndex, @Since(4) long timeMs) implements MetadataRecord {
+    record BeginActivation(
+            long activationId, long previousIndex, @Since(4) long timeMs) implements MetadataRecord {
         public BeginActivation(long activationId, long previousIndex) {
             this(activationId, previousIndex, 0);
         }

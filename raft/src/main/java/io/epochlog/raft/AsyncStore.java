@@ -67,7 +67,7 @@ final class AsyncStore implements RaftStore {
             ProofVersions storedVersions = proof.getVersions();
             loop.execute(() -> {
                 proven = matchesProof;
-proofVersions = storedVersions;
+                proofVersions = storedVersions;
                 term = state.term();
                 durableTerm = term;
                 possiblyRestored = state.possiblyRestored();

@@ -100,7 +100,10 @@ final class CatchUpGuard {
         long provenCount = peerIds.stream()
                 .filter(peerId -> {
                     Report report = reports.get(peerId);
-                    return report != null && report.proven() && report.proofVersion() >= versions.getVersion(peerId) && !lastPosition.isBehind(report.position());
+                    return report != null
+                            && report.proven()
+                            && report.proofVersion() >= versions.getVersion(peerId)
+                            && !lastPosition.isBehind(report.position());
                 })
                 .count();
         return localReport.proven() || 2 * provenCount > peerIds.size() + 1;
@@ -186,7 +189,8 @@ final class CatchUpGuard {
                 !logEmpty && state != null && state.membershipDurable() && voterIds.size() == Membership.LARGE_SIZE,
                 status.isCaughtUp(),
                 state == null || state.diskFlagged(),
-                state != null && state.proven(), status.getProofVersions().getVersion(nodeId));
+                state != null && state.proven(),
+                status.getProofVersions().getVersion(nodeId));
     }
 
     /** If {@code logEmpty}, then {@code voterIds} come from the sender's configuration. */
@@ -198,5 +202,6 @@ final class CatchUpGuard {
             boolean holdsFiveVoters,
             boolean caughtUp,
             boolean diskFlagged,
-            boolean proven, int proofVersion) {}
+            boolean proven,
+            int proofVersion) {}
 }

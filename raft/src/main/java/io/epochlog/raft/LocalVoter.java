@@ -105,7 +105,8 @@ final class LocalVoter implements PeerLink.Listener {
                         diskFlagged,
                         membership,
                         context.memberships().isLatestDurable(),
-                        context.store().isProven(), context.store().getProofVersions()));
+                        context.store().isProven(),
+                        context.store().getProofVersions()));
     }
 
     @Override
@@ -250,7 +251,10 @@ final class LocalVoter implements PeerLink.Listener {
         if (!guard.hasFenceTerm() && guard.isRoundComplete()) {
             if (!context.store().isProven()) {
                 // The peers persist the new version with the fence term.
-                context.store().setProofVersions(context.store().getProofVersions().incrementVersion(context.config().localId()));
+                context.store()
+                        .setProofVersions(context.store()
+                                .getProofVersions()
+                                .incrementVersion(context.config().localId()));
             }
             raiseTerm(guard.selectFenceTerm(context.store().getTerm()));
             context.links().broadcastStatus();

@@ -62,7 +62,7 @@ sealed interface PeerMessage {
             Membership membership,
             boolean membershipDurable,
             @Since(4) boolean proven,
-@Since(4) @Nullable ProofVersions proofVersions) {}
+            @Since(4) @Nullable ProofVersions proofVersions) {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}

@@ -82,7 +82,14 @@ final class BallotScenario implements PeerLink.Listener {
                 false,
                 null,
                 new PeerMessage.CatchUpState(
-                        0, peerTerm, true, false, Membership.createWithoutLearners(endpoints), true, true, ProofVersions.EMPTY));
+                        0,
+                        peerTerm,
+                        true,
+                        false,
+                        Membership.createWithoutLearners(endpoints),
+                        true,
+                        true,
+                        ProofVersions.EMPTY));
     }
 
     @Override

@@ -77,7 +77,8 @@ class ParserFuzzTest {
                 -1,
                 false,
                 new UUID(1, 2),
-                new PeerMessage.CatchUpState(3, 3, true, false, MEMBERSHIP, true, true, ProofVersions.EMPTY.incrementVersion(1))));
+                new PeerMessage.CatchUpState(
+                        3, 3, true, false, MEMBERSHIP, true, true, ProofVersions.EMPTY.incrementVersion(1))));
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 50_000; iteration++) {
             try {

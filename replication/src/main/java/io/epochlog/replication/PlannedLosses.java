@@ -41,7 +41,8 @@ public final class PlannedLosses {
                 Stream.concat(report.damagedPartitions().stream(), unreportedIds.stream())
                         .distinct()
                         .toList(),
-                report.provenProcessIds(), report.activation());
+                report.provenProcessIds(),
+                report.activation());
     }
 
     void recordRegistration(BrokerIncarnation identity) {

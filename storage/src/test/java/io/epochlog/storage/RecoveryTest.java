@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
-import io.epochlog.metadata.ActivationStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.WalPosition;

@@ -108,7 +108,8 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
                         List.of(),
                         List.of(),
                         FeatureVersion.V2,
-                        extentCount, null));
+                        extentCount,
+                        null));
     }
 
     private long getTotalBytes() {

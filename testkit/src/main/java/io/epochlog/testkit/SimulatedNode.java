@@ -1,8 +1,8 @@
 package io.epochlog.testkit;
 
-import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ExitReport;

@@ -332,7 +332,13 @@ public final class ControllerClient implements ControllerChannel {
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
-                    processId, sequence, links.getStatedIncarnation(), profile, attempt.report(), wasRegistered, runtime.proofDirectory().getHostId()));
+                    processId,
+                    sequence,
+                    links.getStatedIncarnation(),
+                    profile,
+                    attempt.report(),
+                    wasRegistered,
+                    runtime.proofDirectory().getHostId()));
         }
     }
 
@@ -508,7 +514,8 @@ public final class ControllerClient implements ControllerChannel {
                 case ControllerMessage.Reply reply ->
                     requests.handleReply(reply, getImage().getIndex());
                 case ControllerMessage.Refused refused -> {
-                    if (refused.incarnation() == ControllerMessage.Refused.ANY_INCARNATION || refused.incarnation() == (registration == null ? 0 : registration.incarnation())) {
+                    if (refused.incarnation() == ControllerMessage.Refused.ANY_INCARNATION
+                            || refused.incarnation() == (registration == null ? 0 : registration.incarnation())) {
                         throw new RegistrationException(refused.reason());
                     }
                 }

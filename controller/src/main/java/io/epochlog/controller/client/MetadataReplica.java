@@ -1,11 +1,11 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.metadata.ImageStamp;
-import io.epochlog.metadata.DiskReport;
-import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.controller.protocol.RecordList;
+import io.epochlog.metadata.ActivationStamp;
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
@@ -53,7 +53,10 @@ final class MetadataReplica {
                 receivedImage.getIndex(),
                 Math.max(minimumIndex, receivedImage.getIndex()),
                 store.getPersistedBarrier(),
-                receivedImage.getHistory().getRecoveryBarrier(), store.hasImage() && (walImage == null || walImage.index() <= receivedImage.getIndex()) ? receivedImage.getStamp() : walImage);
+                receivedImage.getHistory().getRecoveryBarrier(),
+                store.hasImage() && (walImage == null || walImage.index() <= receivedImage.getIndex())
+                        ? receivedImage.getStamp()
+                        : walImage);
     }
 
     void recordDiskReport(DiskReport report) {

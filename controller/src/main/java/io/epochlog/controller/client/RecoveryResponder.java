@@ -87,6 +87,8 @@ final class RecoveryResponder implements PeerListener {
                 image.getHistory().quorum(),
                 endpoints,
                 imageRequested ? RecordList.encodeImage(image) : List.of(),
-                image.getHistory().getRecoveryBarrier(), image.getStamp(), image.listGenerationHistories());
+                image.getHistory().getRecoveryBarrier(),
+                image.getStamp(),
+                image.listGenerationHistories());
     }
 }

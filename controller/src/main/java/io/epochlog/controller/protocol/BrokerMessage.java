@@ -55,7 +55,7 @@ public sealed interface BrokerMessage {
             BrokerProfile profile,
             DiskReport report,
             @Since(4) boolean wasRegistered,
-@Since(4) @Nullable String hostId)
+            @Since(4) @Nullable String hostId)
             implements BrokerMessage {
         /** Creates the first registration of a process. */
         public Register(

@@ -25,7 +25,7 @@ public record MetadataReport(
         long highestIndex,
         long persistedBarrier,
         @Since(3) long recoveryBarrier,
-@Since(4) @Nullable ImageStamp newestImage) {
+        @Since(4) @Nullable ImageStamp newestImage) {
     public static final long NO_IMAGE = -1;
     public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0, null);
 
@@ -42,6 +42,7 @@ public record MetadataReport(
                         || highestIndex > image.getIndex()
                         || image.getHistory().lacksBarrier(recoveryBarrier)
                         || !image.descendsFrom(activationId, imageIndex)
-                        || (newestImage != null && !image.descendsFrom(newestImage.activation().activationId(), newestImage.index())));
+                        || (newestImage != null
+                                && !image.descendsFrom(newestImage.activation().activationId(), newestImage.index())));
     }
 }

@@ -1,9 +1,8 @@
 package io.epochlog.controller.protocol;
 
-import org.jspecify.annotations.Nullable;
+import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.metadata.GenerationHistory;
 import io.epochlog.metadata.ImageStamp;
-import io.epochlog.metadata.BrokerQuorum;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** R16: the messages of the RECOVERY service. Each connection carries one {@link Query} and its answer. */
 public sealed interface RecoveryMessage {
@@ -48,12 +48,14 @@ public sealed interface RecoveryMessage {
             Map<Integer, Endpoint> brokerEndpoints,
             List<ByteBuffer> recordLists,
             @Since(3) long recoveryBarrier,
-@Since(4) @Nullable ImageStamp stamp,
-@Since(4) List<GenerationHistory> histories)
+            @Since(4) @Nullable ImageStamp stamp,
+            @Since(4) List<GenerationHistory> histories)
             implements RecoveryMessage {
         public boolean showsAsAbandoned(int brokerId, StoredImage other) {
             ImageStamp otherStamp = other.stamp;
-            return otherStamp != null && clusterId.equals(other.clusterId) && histories.stream().anyMatch(history -> history.isAbandoned(brokerId, otherStamp));
+            return otherStamp != null
+                    && clusterId.equals(other.clusterId)
+                    && histories.stream().anyMatch(history -> history.isAbandoned(brokerId, otherStamp));
         }
     }
 }

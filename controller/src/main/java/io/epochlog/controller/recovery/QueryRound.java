@@ -1,7 +1,7 @@
 package io.epochlog.controller.recovery;
 
-import io.epochlog.controller.protocol.RecoveryMessage.StoredImage;
 import io.epochlog.controller.protocol.RecoveryMessage;
+import io.epochlog.controller.protocol.RecoveryMessage.StoredImage;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.Timer;
@@ -40,7 +40,11 @@ final class QueryRound<M> {
             RecoveryMessage.Query query,
             long timeoutMs,
             Consumer<Map<Integer, RecoveryMessage>> callback) {
-        new QueryRound<>(runtime.loop(), RecoveryMessage.CODEC, nodes.isEmpty() ? 0 : timeoutMs, answers -> callback.accept(omitAbandonedImages(answers)))
+        new QueryRound<>(
+                        runtime.loop(),
+                        RecoveryMessage.CODEC,
+                        nodes.isEmpty() ? 0 : timeoutMs,
+                        answers -> callback.accept(omitAbandonedImages(answers)))
                 .sendQuery(runtime.network(), nodes, PeerService.RECOVERY, query);
     }
 
@@ -48,7 +52,9 @@ final class QueryRound<M> {
     private static Map<Integer, RecoveryMessage> omitAbandonedImages(Map<Integer, RecoveryMessage> answers) {
         Map<Integer, RecoveryMessage> remainingAnswers = new TreeMap<>(answers);
         remainingAnswers.replaceAll((brokerId, answer) -> answer instanceof StoredImage stored
-                        && answers.values().stream().anyMatch(other -> other instanceof StoredImage witness && witness.showsAsAbandoned(brokerId, stored))
+                        && answers.values().stream()
+                                .anyMatch(other -> other instanceof StoredImage witness
+                                        && witness.showsAsAbandoned(brokerId, stored))
                 ? new RecoveryMessage.NoImage()
                 : answer);
         return remainingAnswers;

@@ -24,7 +24,7 @@ public record BrokerEvidence(
         boolean declaredLost,
         boolean decommissioning,
         @Since(4) @Nullable IncarnationRange endedIncarnations,
-@Since(4) long movedIncarnation) {
+        @Since(4) long movedIncarnation) {
     public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
         this(registration, losses, declaredLost, decommissioning, null, 0);
     }
@@ -65,7 +65,7 @@ public record BrokerEvidence(
             int sequence,
             UUID directoryId,
             @Since(4) long firstProvenIncarnation,
-@Since(4) @Nullable String hostId) {
+            @Since(4) @Nullable String hostId) {
         public Registration {
             firstProvenIncarnation = firstProvenIncarnation == 0 ? incarnation : firstProvenIncarnation;
         }

@@ -55,7 +55,8 @@ final class TmpfsProofDirectoryTest {
         String hostId = TmpfsProofDirectory.readHostId(Files.writeString(path, "first"));
 
         assertThat(TmpfsProofDirectory.readHostId(path)).isEqualTo(hostId).doesNotContain("first");
-        assertThat(TmpfsProofDirectory.readHostId(Files.writeString(path, "second"))).isNotEqualTo(hostId);
+        assertThat(TmpfsProofDirectory.readHostId(Files.writeString(path, "second")))
+                .isNotEqualTo(hostId);
     }
 
     @Test

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class RollbackMutationTest {
     private static final MutantLoader MUTANTS = new MutantLoader(
             MutantCode.class,
-            Arrays.stream(RollbackMutation.values()).collect(Collectors.toMap(Enum::name, mutation -> List.of(mutation.patch))));
+            Arrays.stream(RollbackMutation.values())
+                    .collect(Collectors.toMap(Enum::name, mutation -> List.of(mutation.patch))));
 
     /** One broken rule each, with the method of {@code MetadataRollbackTest} that must detect it. */
     @SuppressWarnings("ImmutableEnumChecker")
@@ -26,13 +27,16 @@ final class RollbackMutationTest {
                 Patch.overrideResult("controller.AbandonedDisks#isAbandoned -> anyMatch", false)),
         RECOVERY_ADOPTS_ABANDONED_IMAGE(
                 "abandonedDiskTakesNoPartInARecovery",
-                Patch.overrideResult("controller.protocol.RecoveryMessage$StoredImage#showsAsAbandoned -> anyMatch", false)),
+                Patch.overrideResult(
+                        "controller.protocol.RecoveryMessage$StoredImage#showsAsAbandoned -> anyMatch", false)),
         RECOVERY_FORGETS_ACCEPTANCES(
                 "abandonedDiskIsRefusedAfterTwoRecoveries",
                 Patch.overrideResult("controller.RecoverySnapshot#encodeSnapshot -> isEmpty", true)),
         ACTIVATION_IN_WAL_IS_IGNORED(
                 "awaitedBrokerWithoutItsImageRevealsTheRollbackAtAnyIndex",
-                Patch.replaceCall("controller.client.MetadataReplica#recordDiskReport -> activation", (code, _) -> code.pop().aconst_null())),
+                Patch.replaceCall(
+                        "controller.client.MetadataReplica#recordDiskReport -> activation",
+                        (code, _) -> code.pop().aconst_null())),
         PROOF_VERSIONS_ARE_IGNORED(
                 "oldControllerDisksOnHostsThatWereLeftInTurnDoNotReviveAMember",
                 Patch.replaceCall("raft.LocalVoter#handleStatus -> mergeProofVersions", (code, _) -> code.pop2())),
@@ -41,7 +45,9 @@ final class RollbackMutationTest {
                 Patch.overrideResult("controller.RollbackGuard#selectNextProducerId -> isAwaitingBrokers", false)),
         ELECTION_IGNORES_MOVED_MEMBERS(
                 "isrThatRestartsOnOtherHostsAtTheSameAddressesWaitsForADeclaration",
-                Patch.replaceCall("controller.BrokerMembership#registerBroker -> findMovedIncarnation", (code, _) -> code.pop2().pop2().lconst_0()));
+                Patch.replaceCall(
+                        "controller.BrokerMembership#registerBroker -> findMovedIncarnation",
+                        (code, _) -> code.pop2().pop2().lconst_0()));
 
         final String methodName;
         final Patch patch;
@@ -56,7 +62,8 @@ final class RollbackMutationTest {
     @EnumSource(RollbackMutation.class)
     void scenarioDetectsMutation(RollbackMutation mutation) throws ReflectiveOperationException {
         MUTANTS.enableMutation(mutation.name());
-        Constructor<?> constructor = MUTANTS.loadClass("io.epochlog.simulator.scenario.MetadataRollbackTest").getDeclaredConstructor();
+        Constructor<?> constructor = MUTANTS.loadClass("io.epochlog.simulator.scenario.MetadataRollbackTest")
+                .getDeclaredConstructor();
         constructor.setAccessible(true);
         Object test = constructor.newInstance();
         invokeMethod(test, "commitFirstRecords");

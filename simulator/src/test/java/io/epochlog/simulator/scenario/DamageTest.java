@@ -111,8 +111,10 @@ final class DamageTest {
         scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
         List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 1_000));
         scenario.cluster.startAllNodes();
-        // After its cut, A is not credible. Another proven member leads, with or without a copy of the intact uncommitted batch at offset 2.
-        long startOffset = Objects.requireNonNull(scenario.getState().lastStart()).startOffset();
+        // After its cut, A is not credible. Another proven member leads, with or without a copy of the intact
+        // uncommitted batch at offset 2.
+        long startOffset =
+                Objects.requireNonNull(scenario.getState().lastStart()).startOffset();
         assertThat(startOffset).isBetween(2L, 3L);
         awaitIdenticalLogs((int) startOffset, REPLICA_IDS);
         assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);

@@ -1,18 +1,13 @@
 package io.epochlog.simulator.scenario;
 
-import io.epochlog.controller.recovery.ClusterRecovery;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.Set;
-import io.epochlog.controller.client.RegistrationException;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.epochlog.simulator.SimulatedCluster.CONTROLLER_IDS;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.client.RegistrationException;
+import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -22,10 +17,15 @@ import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R16: what happens to a partition when the controllers can, or cannot, prove their log. */
@@ -200,7 +200,8 @@ final class MetadataRollbackTest {
     @Test
     void producerIdsOfTwentyLostBlocksAreNotAllocatedAgain() {
         Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
-        List<Long> lostProducerIds = Stream.generate(this::allocateProducerId).limit(20).toList();
+        List<Long> lostProducerIds =
+                Stream.generate(this::allocateProducerId).limit(20).toList();
 
         restartOnSnapshots(snapshots);
 
@@ -374,7 +375,9 @@ final class MetadataRollbackTest {
     /** Like {@link #abandonHistory}, but without elections: the promise checker cannot compare a new generation with epochs that went back. */
     private SimulatedDisk.Snapshot abandonBarriers() {
         Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
-        Stream.generate(this::allocateProducerId).limit(50).forEach(producerId -> assertThat(producerId).isPositive());
+        Stream.generate(this::allocateProducerId)
+                .limit(50)
+                .forEach(producerId -> assertThat(producerId).isPositive());
         SimulatedDisk.Snapshot abandonedSnapshot = scenario.getNode(C).getDisk().captureSnapshot();
         restartOnSnapshots(snapshots);
         scenario.commitRecords(scenario.getLeaderId(), 7);

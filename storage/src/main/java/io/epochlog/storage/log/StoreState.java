@@ -40,7 +40,7 @@ public final class StoreState {
     public StoreState(Checkpoint checkpoint) {
         checkpoint.logs().forEach(image -> logs.put(image.partitionId(), new LogState(image)));
         metadataIndex = checkpoint.metadataIndex();
-activation = checkpoint.activation();
+        activation = checkpoint.activation();
         featureVersion = checkpoint.featureVersion();
         allPartitionsDamaged = checkpoint.allPartitionsDamaged();
         damagedPartitions.addAll(checkpoint.damagedPartitions());
@@ -100,7 +100,8 @@ activation = checkpoint.activation();
                 metadataIndex,
                 allPartitionsDamaged,
                 listDamagedPartitions(),
-                provenProcessIds, activation);
+                provenProcessIds,
+                activation);
     }
 
     public void markAllPartitionsDamaged() {
@@ -168,9 +169,9 @@ activation = checkpoint.activation();
             }
             case WalEntry.RaiseFeatureVersion raise -> featureVersion = raise.featureVersion();
             case WalEntry.RecordMetadataIndex record -> {
-metadataIndex = record.metadataIndex();
-activation = record.activation();
-}
+                metadataIndex = record.metadataIndex();
+                activation = record.activation();
+            }
             case WalEntry.MarkDamaged mark -> damagedPartitions.add(mark.partitionId());
             case WalEntry.BeginIncarnation begin -> {
                 allPartitionsDamaged &= !begin.allPartitionsReported();

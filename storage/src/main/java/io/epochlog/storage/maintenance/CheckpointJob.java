@@ -104,7 +104,7 @@ public final class CheckpointJob {
         this.view = view;
         featureVersion = state.getFeatureVersion();
         metadataIndex = state.getMetadataIndex();
-activation = state.findActivation();
+        activation = state.findActivation();
         allPartitionsDamaged = state.areAllPartitionsDamaged();
         damagedPartitions = state.listDamagedPartitions();
         offeredFiles = state.takeOfferedFiles();
@@ -246,7 +246,8 @@ activation = state.findActivation();
                         plan.getExtents(),
                         releasedSegments,
                         featureVersion,
-                        extentCount, activation),
+                        extentCount,
+                        activation),
                 obsoleteFiles);
     }
 

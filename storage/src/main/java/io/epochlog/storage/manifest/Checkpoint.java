@@ -1,6 +1,5 @@
 package io.epochlog.storage.manifest;
 
-import org.jspecify.annotations.Nullable;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
@@ -13,6 +12,7 @@ import io.epochlog.storage.segment.ReleasedSegment;
 import io.epochlog.storage.segment.Segment;
 import io.epochlog.storage.wal.WalCursor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the store after all WAL frames before {@code walCursor}. At feature version 1 it is the content of the {@code
@@ -36,7 +36,7 @@ public record Checkpoint(
         List<ReleasedSegment> releasedSegments,
         @Since(2) int featureVersion,
         @Since(2) long extentCount,
-@Since(4) @Nullable ActivationStamp activation) {
+        @Since(4) @Nullable ActivationStamp activation) {
     public static final MirroredRecord<Checkpoint> FORMAT =
             new MirroredRecord<>(0x454C4350, 2, Codec.deriveFrom(Checkpoint.class));
 
@@ -46,7 +46,17 @@ public record Checkpoint(
 
     public static Checkpoint createEmpty(int featureVersion) {
         return new Checkpoint(
-                0, new WalCursor(0, 0, 0, 0), 0, false, List.of(), List.of(), List.of(), List.of(), featureVersion, 0, null);
+                0,
+                new WalCursor(0, 0, 0, 0),
+                0,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                featureVersion,
+                0,
+                null);
     }
 
     public Checkpoint withLogs(List<LogImage> newLogs, List<ReleasedSegment> newReleasedSegments) {
@@ -60,7 +70,8 @@ public record Checkpoint(
                 newExtents,
                 newReleasedSegments,
                 featureVersion,
-                extentCount, activation);
+                extentCount,
+                activation);
     }
 
     /** Returns the extents that segments may refer to. The result is complete for IDs up to {@code maxExtentId}. */

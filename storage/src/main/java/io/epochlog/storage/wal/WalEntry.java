@@ -1,6 +1,5 @@
 package io.epochlog.storage.wal;
 
-import org.jspecify.annotations.Nullable;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
@@ -9,6 +8,7 @@ import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.storage.CompactionState;
 import io.epochlog.storage.LogSnapshot;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change in the WAL other than an append, which {@link WalFrames} encodes in a fixed layout for speed. */
 public sealed interface WalEntry {
@@ -47,7 +47,8 @@ public sealed interface WalEntry {
 
     /** Raises the persisted metadata index (R13), and names the history that it belongs to (R16). */
     @WireTag(6)
-    record RecordMetadataIndex(long metadataIndex, @Since(4) @Nullable ActivationStamp activation) implements WalEntry {}
+    record RecordMetadataIndex(
+            long metadataIndex, @Since(4) @Nullable ActivationStamp activation) implements WalEntry {}
 
     /** Adds a partition to the disk report (R2). */
     @WireTag(7)
