@@ -74,4 +74,4 @@ The old code had 582/465, 163/120 and 73/222, with 524, 4,050 and 112 ms.
 - *After repeated elections* on three saturated cores, 24 librdkafka consumers resumed within 1.3 and 2.8 s on 0.3.3, but within 3.5 to 38 s with flood
   control, which paused connections hundreds of times. Exempting only their Metadata requests gave 4.7 and 11.6 s. A connection that fetches is now
   charged only for Produce. The load of the machine varied between these runs, so they do not prove that the pauses were the whole cause.
-  Two later runs gave 0.3 s, and 33 s for one consumer of the 24, with almost no pauses. That stall is undiagnosed.
+  Two later runs gave 0.3 s, and 33 s for one consumer of the 24, with almost no pauses. That stall was [probably caused by the script](reproductions-0.4.0.md#the-stall-of-33-s).

@@ -1,0 +1,45 @@
+# The reproductions on 0.4.0
+
+**Question.** Do the redesigns of 0.4.0 keep the bugs of earlier releases fixed? The reproductions of sections D (lost or duplicated records, wrong answers)
+and F (crashes, hangs, access), with `recreation`, are 110 scripts on real processes. [A patch](../experiments/reproductions-0.4.0/README.md) adapts them.
+
+**Result.** Each script has passed, and none showed a product bug. They did not all pass in one run or on one commit.
+
+| Run | Code | Result |
+|---|---|---|
+| All 110, in batches, with the repetitions below | `a54ed20a` to `513cfe48` | Each passed. Five needed a changed premise, besides `cluster init` |
+| `recreation`, all four variants | Likewise | 0 of 22 consumers missed or repeated one of 600 records |
+| `run D recreation`, six at once, on a freshly patched copy | `b2a1b751` | 71 passed, and 1 set-up error |
+| The five adapted scripts with `--control` | `a54ed20a` with the fix of `cluster health` | All passed |
+| The same five | `60f67e3` | All still fail, each with its original symptom |
+
+All ran on eight cores or fewer of a busy machine. Outside `control/`, `datapath/`, `scale/` and section F of `security/`, the JVMs had `-XX:TieredStopAtLevel=1`.
+
+## Failures under load
+
+The first attempt ran eight scripts at once. That put about 17 runnable threads on each core, and was abandoned.
+
+| Script | Failure | Evidence | With fewer at once |
+|---|---|---|---|
+| Four of `datapath/` | The first request's connection was closed | Before any trigger. No logs were kept; the later run below shows the watchdog doing that to a starved broker | Passed, apart from the next row |
+| `datapath/abandoned-time-lookups-fill-heap` | The broker lost its leadership | Its event loop stalled for 1.2 s during the set-up, and it was failed 8 s before the first request of the trigger was refused | Passed |
+| `control/missed-topic-deletion-keeps-broker-out-of-isr` | A metrics request timed out after 3 s | None beyond the load | Passed |
+| `control/leader-behind-mtu-black-hole-is-not-replaced` | A stall of 7.1 s | None beyond the load | Passed, 2.7 s |
+| `clients/retry-duplicated-after-records-deleted` | The set-up's reader got no record within 3 s | Six clusters and a load test were starting. No logs were kept, so the cause is not shown | Passed 4 of 4 |
+| `scale/fetch-stalls-behind-throttled-metadata` | 6.7 s for 23 consumers | It shared eight cores with six other scripts | See below |
+
+## The stall of 33 s
+
+`scale/fetch-stalls-behind-throttled-metadata` once stalled one consumer for [33 s](client-isolation.md#stalls-that-remain-open). Alone on six, four and
+three cores, its longest delivery took 0.4, 2.2 and 2.3 s. But in the third run the Java producer got no response from one broker for 30 s, although consumers
+had received the records of its first four unanswered requests within 0.5 s.
+
+The first guess was a lost wake-up in `Session`. Reading the code showed none, and the responses were due just when the script began to reset connections.
+
+The script rejects packets to the local ports of a broker's connections to the controllers. Linux gives the same local port to connections with different destinations,
+so the rule also matches responses to a client. The reset then closes only the broker's side. A client that merely waits notices nothing until it sends again, or its request times out.
+
+An instrumented run found two such port collisions in 36 resets. A forced one left a consumer's connection half-open for 8 s, until its next write.
+That fits both stalls, and does not depend on the release. It is an inference: neither stalled run recorded its ports.
+
+The patch matches both ports. The script then passed on six cores, with 67 ms. It is a race, so one pass proves little.
