@@ -33,7 +33,8 @@ class ExitReportTest {
         cluster.resumeNode(1);
         cluster.startNode(0);
 
-        assertThat(fixture.runCommandInJvm("broker", "declare-stopped", "0")
+        String config = "--command-config=" + cluster.getSecurity().getClientConfigFile();
+        assertThat(fixture.runCommandInJvm("broker", "declare-stopped", "0", config)
                         .assertSuccess()
                         .output())
                 .startsWith("Declared the processes of broker 0 before incarnation ");
