@@ -53,7 +53,7 @@ final class MetadataReplica {
                 receivedImage.getIndex(),
                 Math.max(minimumIndex, receivedImage.getIndex()),
                 store.getPersistedBarrier(),
-                receivedImage.getHistory().getRecoveryBarrier(),
+                getRecoveryBarrier(),
                 store.hasImage() && (walImage == null || walImage.index() <= receivedImage.getIndex())
                         ? receivedImage.getStamp()
                         : walImage);
@@ -102,7 +102,7 @@ final class MetadataReplica {
                 || image.getGeneration() < store.getGeneration()
                 || (image.getGeneration() > registeredGeneration
                         && image.getHistory()
-                                .lacksBarrier(receivedImage.getHistory().getRecoveryBarrier()))
+                                .lacksBarrier(getRecoveryBarrier()))
                 || !image.descendsFrom(receivedImage)) {
             return;
         }
@@ -113,6 +113,11 @@ final class MetadataReplica {
             store.putImage(image, changes);
             listener.accept(new MetadataUpdate(previousImage, image, changes != null ? changes : image.toRecords()));
         }
+    }
+
+    /** R16: of the stored image, because no recovery can obtain one that was only received. No majority has counted that one. */
+    private long getRecoveryBarrier() {
+        return store.getImage().getHistory().getRecoveryBarrier();
     }
 
     /** R13: a broker never acts on metadata older than any that it has persisted. */
