@@ -573,7 +573,8 @@ final class Leader extends PrefetchBatch.Target implements Role, PartitionLeader
         advanceLogStart(Math.min(minLogStartOffset, log.getHighWatermark()));
     }
 
-    private void raiseMinLogStart(long offset) {
+    @Override
+    public void raiseMinLogStart(long offset) {
         minLogStartOffset = Math.max(minLogStartOffset, offset);
         removeDeletedRecords();
     }

@@ -29,6 +29,9 @@ public interface PartitionLeader {
     /** Returns whether the leadership is over for good. */
     boolean hasEnded();
 
+    /** Deletes the records below {@code offset}, which must be in stable metadata. */
+    void raiseMinLogStart(long offset);
+
     /** Returns false once the leadership has ended, and while nobody confirms it (R10). */
     boolean isServing();
 

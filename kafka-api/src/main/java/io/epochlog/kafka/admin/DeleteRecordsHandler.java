@@ -188,6 +188,8 @@ public final class DeleteRecordsHandler {
             if (reply instanceof ControllerReply.Failure failure) {
                 callback.accept(ApiError.convertFailure(failure).error());
             } else {
+                // A majority of brokers has persisted the deletion, so the leader need not wait for its own copy.
+                leader.raiseMinLogStart(deletion.offset());
                 result.setLowWatermark(
                         Math.max(deletion.offset(), leader.getLog().getLogStartOffset()));
                 callback.accept(Errors.NONE);

@@ -32,6 +32,17 @@ final class RecordDeletionEpochTest {
     }
 
     @Test
+    void acknowledgedDeletionHoldsBeforeTheLeaderHasSyncedItsMetadata() {
+        scenario.commitRecords(A, 10);
+        scenario.getNode(A).stallLoops("metadata", 10_000);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, 4);
+
+        assertThat(scenario.connectClient(A).deleteRecords(4)).isEqualTo("logStartOffset=4");
+
+        assertThat(scenario.connectClient(A).fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+    }
+
+    @Test
     void checkerReportsTheSameLogInTheEpochOfTheRequest() {
         deleteRecordsInSecondUncommittedEpoch();
         committed.recordDeletion(4, scenario.getLog(B).getEndPosition().epoch());
