@@ -12,6 +12,38 @@
 | 400002010 (1c94c8bd), 400015785 (2202f89e) | A needless `INVALID_RECORD` | Not diagnosed |
 | 410000864, 410002896 (9a571778), and the others | Stalls, also of transactional clients | Not diagnosed |
 
+## 50,000 seeds on a54ed20a
+
+Seeds 500000000 to 500049999 ran on one build. None showed a lost, duplicated or skipped record, a wrong answer or a loss of acknowledged metadata. Nine failed a check of progress.
+
+| Seeds | Symptom | Diagnosis | State |
+|---|---|---|---|
+| 500020544, 500029948, 500036120, 500036576, 500045328 | A transactional producer stalls for 5 s | [A relayed refusal was ignored](bug-relayed-refusal-ignored.md) | Fixed; [not all were rerun](open-seeds.md) |
+| 500038060 | The same, while a broker is paused | [The simulator's model of the watchdog](open-seeds.md) | See there |
+| 500028478, 500036413 | A partition stays offline | [Two lost logs after a recovery](#two-lost-logs-after-a-forced-election) | A known wait. Both pass on this build with the operator added |
+| 500047572 | The controllers halt after each recovery | [A barrier that no broker had stored](#a-barrier-that-no-broker-had-stored) | Fixed; passes on this build with the fix |
+
+Later builds have had far fewer seeds:
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 1df3362c with the simulator change of 775f51cf | 520000000 to 520003999 | 520001622: [a deletion was acknowledged before it applied](#a-deletion-that-was-acknowledged-before-it-applied). Fixed |
+| The same | The first 1,500 from 530000000 that allow both forced elections and restored controllers | None |
+
+## A deletion that was acknowledged before it applied
+
+8053903d made a leader sync its own metadata before it raises its log start, so that a recovery cannot undo an expiry. DeleteRecords was still answered once any
+majority had persisted it, so a leader with a slow disk kept serving the deleted records. The handler now raises the log start before it answers.
+Delaying the answer until that sync was rejected: the majority already makes the deletion durable. The seed passes with the fix, and `RecordDeletionEpochTest` fails without it.
+
+## A barrier that no broker had stored
+
+A restarted broker received index 45, but stores and publishes nothing below the index of its registration, 48. The controllers were then restored. Each recovery read the
+broker's stored image, with barrier 12, while its report required barrier 13 of the received one and so halted the controllers, until that broker would restart.
+
+The broker now requires only the stored image's barrier, as it would after a restart (`MetadataReplicaTest`). The first attempt stored every received image. It was dropped
+unmeasured, because an emptied disk could then hold an image older than its registration, and confirm restored controllers with it.
+
 ## A majority of one broker
 
 A forced election removes the failed brokers from the majority that persists an operator's changes. In seed 400009995 the survivor then acknowledged a user alone.
@@ -36,6 +68,7 @@ from that entry too, because a majority has persisted a barrier before any entry
 In seeds 400001359 and 400005054, one replica's disk was emptied, and another emptied its log to follow a forced leader. All controllers were then restored.
 That is the [known wait](bug-two-lost-logs-after-recovery.md) for a forced election, which the simulated operator never ran. `OfflinePartitionOperator` now does, but
 only in that state, and only if the highest log has every committed record. Both seeds pass on 1c94c8bd with that operator added.
+Its first version omitted `broker declare-stopped`, so the election of seed 500036413 was refused. Seed 410002896 (9a571778) has the same pattern, and was not rerun.
 
 ## Coverage of orphaned transactions
 

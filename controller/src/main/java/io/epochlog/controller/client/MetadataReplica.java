@@ -101,8 +101,7 @@ final class MetadataReplica {
         if (image.getIndex() <= receivedImage.getIndex()
                 || image.getGeneration() < store.getGeneration()
                 || (image.getGeneration() > registeredGeneration
-                        && image.getHistory()
-                                .lacksBarrier(getRecoveryBarrier()))
+                        && image.getHistory().lacksBarrier(getRecoveryBarrier()))
                 || !image.descendsFrom(receivedImage)) {
             return;
         }
