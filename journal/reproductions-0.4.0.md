@@ -42,4 +42,5 @@ so the rule also matches responses to a client. The reset then closes only the b
 An instrumented run found two such port collisions in 36 resets. A forced one left a consumer's connection half-open for 8 s, until its next write.
 That fits both stalls, and does not depend on the release. It is an inference: neither stalled run recorded its ports.
 
-The patch matches both ports. The script then passed on six cores, with 67 ms. It is a race, so one pass proves little.
+The patch matches both ports. On six cores the script then passed with 67 ms, and still failed on `60f67e3`: 30 s for 17 consumers, behind 212 MB/s of Metadata.
+The other script with this fault passed too. Both are races, so one pass proves little.
