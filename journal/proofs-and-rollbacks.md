@@ -80,9 +80,11 @@ Two restores of one snapshot are symmetric, so no counter can order their epochs
 | The WAL names its activation, and any foreign disk halts the controllers | The recovery that follows compares the abandoned epochs with current ones. Admitting that disk fails at seed 11,999 |
 | Random incarnations after a marker | Not built: 32 bits, and a running process keeps its incarnation in both histories |
 | Refuse a foreign disk of any broker that has registered since the last marker | Not built: after a snapshot with memory it stops the brokers with the newer metadata, and a second marker forgets the first |
-| **Activations have increasing times; refuse a foreign disk that is older than the broker's last acceptance** | Chosen. 300,000 seeds pass with 92,915 refusals and no skipped epochs |
+| Activations have increasing times; refuse a foreign disk that is older than the broker's last acceptance | Built first. A clock that was ahead in the abandoned history turned the refusal into a halt |
+| Compare the numbers of the activations | The same happens if the abandoned history had as many. It fails at seed 185,342 |
+| **The disk keeps its activations' IDs; refuse a foreign disk that lacks the one of the broker's last acceptance** | Chosen. 300,000 seeds pass, with no skipped epochs |
 
-A descendant never has a lower time, so no clock causes a wrong refusal. A clock that is behind the abandoned history turns the refusal into a halt.
+The IDs take up to 36 KB, so the WAL and each connection carry them only when they change; every checkpoint has them.
 A declaration of loss counts as an acceptance, so replicas no longer depend on the 16,384 epochs. The acceptances were first in the controllers' own state. A recovery
 then forgot them, and found the logs ambiguous, so they moved into the image, and each generation keeps its predecessors'. The model has no recovery.
 

@@ -26,6 +26,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         lost_images_no_epoch_skip, // nor those that a replica which was declared lost may hold
         lost_images_lost_branch_restored, // a disk of the lost branch is restored later, and its WAL names no activation
         design_wal_stamps, // any disk returns, with or without its image, and no epoch is skipped; the WAL names its activation
+        wal_stamps_numbers_only, // activations are compared by their number, not by their ID
         wal_stamps_abandoned_disk_admitted // as after the halt and recovery that it would otherwise cause
     }
 
@@ -53,8 +54,9 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         int[] isr = new int[3], incarnations = new int[3], provenSince = new int[3];
         boolean[] isDeclaredLost = new boolean[3], isUnconfirmed = new boolean[3];
         boolean isStarted;
-        int activationTime;
-        int[] acceptanceTimes = new int[3];
+        Metadata activation = this;
+        int activationNumber;
+        Metadata[] acceptances = {this, this, this};
 
         boolean descendsFrom(Metadata other) { return other == null || this == other || parent != null && parent.descendsFrom(other); }
     }
@@ -105,7 +107,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         next.isr = old.isr; next.incarnations = old.incarnations.clone(); next.provenSince = old.provenSince.clone();
         next.isDeclaredLost = old.isDeclaredLost.clone(); next.isStarted = old.isStarted;
         next.isUnconfirmed = old.isUnconfirmed.clone();
-        next.activationTime = old.activationTime; next.acceptanceTimes = old.acceptanceTimes.clone();
+        next.activation = old.activation; next.activationNumber = old.activationNumber; next.acceptances = old.acceptances.clone();
         return next;
     }
 
@@ -140,10 +142,14 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         }
         if (losesImages && drawBoolean(0.3)) disks[i] = new Disk(disks[i].log, disks[i].run, disks[i].syncCount, null);
         boolean isAbandoned = hasWalStamps && !metadata.descendsFrom(disks[i].image)
-                && disks[i].image.activationTime < metadata.acceptanceTimes[i];
+                && (variant == Variant.wal_stamps_numbers_only ? disks[i].image.activationNumber < metadata.acceptances[i].activationNumber
+                        : !disks[i].image.descendsFrom(metadata.acceptances[i]));
         if (isAbandoned) countEvent("abandoned disks");
         // With stamps, the field image stands for the WAL's record, which is never lost.
-        if (!metadata.descendsFrom(disks[i].image) && !(isAbandoned && variant == Variant.wal_stamps_abandoned_disk_admitted)) {
+        // A halt leads to a recovery, which admits the disk. Only the case that elections have not waited for it is followed up.
+        boolean isAdmitted = isAbandoned ? variant == Variant.wal_stamps_abandoned_disk_admitted
+                : hasWalStamps && metadata.acceptances[i] == metadata.activation;
+        if (!metadata.descendsFrom(disks[i].image) && !isAdmitted) {
             brokers[i].isRefused = true; brokers[i].isLeading = false;
             return;
         }
@@ -159,7 +165,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         if (!isProven) metadata.provenSince[i] = broker.incarnation;
         else if (variant == Variant.proof_not_inherited) metadata.provenSince[i] = 0;
         metadata.isDeclaredLost[i] = false;
-        metadata.acceptanceTimes[i] = metadata.activationTime;
+        metadata.acceptances[i] = metadata.activation;
         syncLog(i, disks[i].log);
         if (drawBoolean(0.05)) restartBroker(i); else writeProofFile(i);
     }
@@ -167,7 +173,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
     void declareLost(int i) {
         failBroker(i);
         appendMetadata().isDeclaredLost[i] = true;
-        metadata.acceptanceTimes[i] = metadata.activationTime;
+        metadata.acceptances[i] = metadata.activation;
         declaredBrokers.add(brokers[i]);
         removeHolder(i, Log.EMPTY);
     }
@@ -177,7 +183,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         if (losesImages && rollbackCount++ > 0) return;
         for (int count = random.nextInt(30); count > 0 && metadata.parent != null; count--) metadata = metadata.parent;
         Arrays.fill(appendMetadata().isUnconfirmed, true);
-        metadata.activationTime = lastVersion;
+        metadata.activation = metadata; metadata.activationNumber++;
         if (variant != Variant.declaration_survives_rollback) metadata.isDeclaredLost = new boolean[3];
         Arrays.fill(reports, null);
         for (int i = 0; i < 3; i++) {
@@ -194,7 +200,7 @@ public class RollbackElectionModel extends RandomizedModel<RollbackElectionModel
         Broker broker = brokers[i];
         if (metadata.isUnconfirmed[i] && isServed(i) && broker.incarnation == metadata.incarnations[i]) {
             appendMetadata().isUnconfirmed[i] = false;
-            metadata.acceptanceTimes[i] = metadata.activationTime;
+            metadata.acceptances[i] = metadata.activation;
             countEvent("confirmations");
         }
     }

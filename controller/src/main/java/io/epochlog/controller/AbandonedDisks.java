@@ -15,11 +15,11 @@ import java.util.Objects;
 final class AbandonedDisks {
     private AbandonedDisks() {}
 
-    /** Call when elections no longer wait for a newer disk of the broker. Below feature version 4, activations have the time 0. */
+    /** Call when elections no longer wait for a newer disk of the broker. Below feature version 4, activations have the number 0. */
     static void recordAcceptance(WriteBatch batch, int brokerId) {
         MetadataHistory history = batch.getImage().getHistory();
-        if (history.getActivationTimeMs() > history.acceptanceTimesMs().getOrDefault(brokerId, 0L)) {
-            batch.changeImage(new MetadataRecord.SetAcceptanceTime(brokerId, history.getActivationTimeMs()));
+        if (history.getActivationNumber() > history.acceptanceNumbers().getOrDefault(brokerId, 0L)) {
+            batch.changeImage(new MetadataRecord.SetAcceptance(brokerId, history.getActivationNumber()));
         }
     }
 

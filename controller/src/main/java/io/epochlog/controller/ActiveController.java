@@ -297,11 +297,10 @@ final class ActiveController {
     private void recordActivation(WriteBatch batch) {
         MetadataImage image = batch.getImage();
         if (image.getFeatureVersion() >= FeatureVersion.V2 && image.getHistory().getActivationId() != activationId) {
-            long timeMs = image.getFeatureVersion() < FeatureVersion.V4
+            long number = image.getFeatureVersion() < FeatureVersion.V4
                     ? 0
-                    : Math.max(
-                            runtime.loop().getWallClockMs(), image.getHistory().getActivationTimeMs() + 1);
-            batch.changeImage(new MetadataRecord.BeginActivation(activationId, image.getIndex(), timeMs));
+                    : image.getHistory().getActivationNumber() + 1;
+            batch.changeImage(new MetadataRecord.BeginActivation(activationId, image.getIndex(), number));
         }
     }
 

@@ -167,6 +167,7 @@ final class ControlService {
     private final class Link implements PeerListener {
         private final PeerConnection connection;
         private @Nullable BrokerSession session;
+        private MetadataReport report = MetadataReport.EMPTY;
         private long idleTicks;
         private boolean refusing;
         private boolean reportsByHeartbeat;
@@ -212,7 +213,8 @@ final class ControlService {
                             ControllerMessage.CODEC, new ControllerMessage.Contacts(List.copyOf(listRecentContacts())));
                     return;
                 }
-                MetadataReport report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY);
+                report = Objects.requireNonNullElse(ping.report(), MetadataReport.EMPTY)
+                        .restoreAncestors(report);
                 if (!reportsByHeartbeat) {
                     reports.putReport(connection, report);
                 }

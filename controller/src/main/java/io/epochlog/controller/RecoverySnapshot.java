@@ -51,7 +51,7 @@ public final class RecoverySnapshot {
             MetadataImage image, int generation, Set<Integer> lostBrokerIds, long recoveryBarrier) {
         RecoverySnapshot snapshot = new RecoverySnapshot(image, generation, lostBrokerIds, recoveryBarrier);
         image.toRecords().forEach(snapshot::convertRecord);
-        if (!image.getHistory().acceptanceTimesMs().isEmpty()) {
+        if (!image.getHistory().acceptanceNumbers().isEmpty()) {
             snapshot.changeImage(new MetadataRecord.AddEarlierGeneration(image.getGenerationHistory()));
         }
         snapshot.records.add(new ControllerRecord.SetNextProducerId(Generations.getFirstProducerId(generation)));
@@ -62,7 +62,7 @@ public final class RecoverySnapshot {
 
     private void convertRecord(MetadataRecord record) {
         switch (record) {
-            case MetadataRecord.BeginActivation _, MetadataRecord.SetAcceptanceTime _ -> {}
+            case MetadataRecord.BeginActivation _, MetadataRecord.SetAcceptance _ -> {}
             case MetadataRecord.SetBarriers _ ->
                 changeImage(new MetadataRecord.SetBarriers(Generations.getFirstIndex(generation), sourceBarrier));
             case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) ->

@@ -8,21 +8,26 @@ import java.util.Map;
  * this history, or is declared lost. They can reuse the epochs of the lost history, so a disk of that one is <i>abandoned</i> from then on.
  *
  * @param activations see {@link MetadataHistory}
- * @param acceptanceTimesMs by broker ID, the time of the last activation that accepted its disk, or the declaration of its loss
+ * @param acceptanceNumbers by broker ID, the number of the last activation that accepted its disk, or the declaration of its loss
  */
 public record GenerationHistory(
-        long lastIndex, List<MetadataRecord.BeginActivation> activations, Map<Integer, Long> acceptanceTimesMs) {
+        long lastIndex, List<MetadataRecord.BeginActivation> activations, Map<Integer, Long> acceptanceNumbers) {
     /**
-     * Returns whether the broker's {@code newestImage} left this history before its last acceptance. A descendant of that activation has no
-     * lower time, whatever the clocks show, so the answer also holds if this history lags.
+     * Returns whether the broker's {@code newestImage} left this history before its last acceptance. Every later image of this history
+     * has that activation, so the answer also holds if this copy lags.
      */
     public boolean isAbandoned(int brokerId, ImageStamp newestImage) {
         return Generations.extractFromIndex(newestImage.index()) == Generations.extractFromIndex(lastIndex)
-                && newestImage.activation().timeMs() < acceptanceTimesMs.getOrDefault(brokerId, 0L)
-                && !containsImage(newestImage.activation().activationId(), newestImage.index());
+                && !containsImage(
+                        newestImage.activation().getActivationId(), newestImage.index(), /* acceptsPruned= */ false)
+                && newestImage
+                        .activation()
+                        .lacksActivation(
+                                ActivationStamp.createFrom(activations), acceptanceNumbers.getOrDefault(brokerId, 0L));
     }
 
-    boolean containsImage(long activationId, long index) {
+    /** An image older than every retained activation cannot be checked, and counts as contained if {@code acceptsPruned}. */
+    boolean containsImage(long activationId, long index, boolean acceptsPruned) {
         long endIndex = lastIndex;
         for (MetadataRecord.BeginActivation activation : activations.reversed()) {
             if (activation.activationId() == activationId) {
@@ -30,7 +35,7 @@ public record GenerationHistory(
             }
             endIndex = activation.previousIndex();
         }
-        // An image older than every retained activation cannot be checked, and must not halt the cluster.
-        return index <= endIndex && (activationId == 0 || activations.size() == MetadataHistory.MAX_ACTIVATION_COUNT);
+        return index <= endIndex
+                && (activationId == 0 || (acceptsPruned && activations.size() == MetadataHistory.MAX_ACTIVATION_COUNT));
     }
 }

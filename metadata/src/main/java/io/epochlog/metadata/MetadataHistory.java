@@ -13,7 +13,7 @@ import org.pcollections.TreePMap;
  *
  * @param activations the latest activations of controllers in this generation, oldest first. One activation writes each
  *     index at most once, so its random ID and an index identify an image, also after controllers were restored.
- * @param acceptanceTimesMs see {@link GenerationHistory}
+ * @param acceptanceNumbers see {@link GenerationHistory}
  * @param earlierGenerations the histories of the images that recoveries have continued, oldest first
  */
 public record MetadataHistory(
@@ -21,7 +21,7 @@ public record MetadataHistory(
         BrokerQuorum quorum,
         long lastBarrier,
         long stableBarrier,
-        PSortedMap<Integer, Long> acceptanceTimesMs,
+        PSortedMap<Integer, Long> acceptanceNumbers,
         List<GenerationHistory> earlierGenerations) {
     static final MetadataHistory EMPTY =
             new MetadataHistory(List.of(), BrokerQuorum.EMPTY, 0, 0, TreePMap.empty(), List.of());
@@ -33,12 +33,12 @@ public record MetadataHistory(
     }
 
     /** Returns 0 before the first activation at feature version 4. */
-    public long getActivationTimeMs() {
-        return activations.isEmpty() ? 0 : activations.getLast().timeMs();
+    public long getActivationNumber() {
+        return activations.isEmpty() ? 0 : activations.getLast().number();
     }
 
     public ActivationStamp getActivationStamp() {
-        return new ActivationStamp(getActivationId(), getActivationTimeMs());
+        return ActivationStamp.createFrom(activations);
     }
 
     public boolean isStable() {
@@ -72,16 +72,16 @@ public record MetadataHistory(
     }
 
     GenerationHistory getCurrentGeneration(long lastIndex) {
-        return new GenerationHistory(lastIndex, activations, acceptanceTimesMs);
+        return new GenerationHistory(lastIndex, activations, acceptanceNumbers);
     }
 
-    MetadataHistory withAcceptanceTime(MetadataRecord.SetAcceptanceTime acceptance) {
+    MetadataHistory withAcceptance(MetadataRecord.SetAcceptance acceptance) {
         return new MetadataHistory(
                 activations,
                 quorum,
                 lastBarrier,
                 stableBarrier,
-                acceptanceTimesMs.plus(acceptance.brokerId(), acceptance.timeMs()),
+                acceptanceNumbers.plus(acceptance.brokerId(), acceptance.activationNumber()),
                 earlierGenerations);
     }
 
@@ -91,7 +91,7 @@ public record MetadataHistory(
                 quorum,
                 lastBarrier,
                 stableBarrier,
-                acceptanceTimesMs,
+                acceptanceNumbers,
                 Stream.concat(earlierGenerations.stream(), Stream.of(generation))
                         .toList());
     }
@@ -104,13 +104,13 @@ public record MetadataHistory(
                 quorum,
                 lastBarrier,
                 stableBarrier,
-                acceptanceTimesMs,
+                acceptanceNumbers,
                 earlierGenerations);
     }
 
     MetadataHistory withQuorum(BrokerQuorum newQuorum) {
         return new MetadataHistory(
-                activations, newQuorum, lastBarrier, stableBarrier, acceptanceTimesMs, earlierGenerations);
+                activations, newQuorum, lastBarrier, stableBarrier, acceptanceNumbers, earlierGenerations);
     }
 
     MetadataHistory withBarriers(MetadataRecord.SetBarriers barriers) {
@@ -119,7 +119,7 @@ public record MetadataHistory(
                 quorum,
                 barriers.lastBarrier(),
                 barriers.stableBarrier(),
-                acceptanceTimesMs,
+                acceptanceNumbers,
                 earlierGenerations);
     }
 
@@ -127,8 +127,8 @@ public record MetadataHistory(
         if (!equals(EMPTY)) {
             earlierGenerations.forEach(generation -> records.add(new MetadataRecord.AddEarlierGeneration(generation)));
             records.addAll(activations);
-            acceptanceTimesMs.forEach(
-                    (brokerId, timeMs) -> records.add(new MetadataRecord.SetAcceptanceTime(brokerId, timeMs)));
+            acceptanceNumbers.forEach(
+                    (brokerId, number) -> records.add(new MetadataRecord.SetAcceptance(brokerId, number)));
             records.add(new MetadataRecord.SetBrokerQuorum(quorum));
             records.add(new MetadataRecord.SetBarriers(lastBarrier, stableBarrier));
         }

@@ -100,7 +100,7 @@ public final class MetadataImage {
     /** R16: returns whether this image equals or continues another. A generation continues every earlier one. */
     public boolean descendsFrom(long activationId, long imageIndex) {
         return Generations.extractFromIndex(imageIndex) < getGeneration()
-                || getGenerationHistory().containsImage(activationId, imageIndex);
+                || getGenerationHistory().containsImage(activationId, imageIndex, /* acceptsPruned= */ true);
     }
 
     public GenerationHistory getGenerationHistory() {
@@ -225,8 +225,7 @@ public final class MetadataImage {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
                 case MetadataRecord.SetFeatureVersion(int version) -> newFeatureVersion = version;
                 case MetadataRecord.BeginActivation activation -> newHistory = newHistory.addActivation(activation);
-                case MetadataRecord.SetAcceptanceTime acceptance ->
-                    newHistory = newHistory.withAcceptanceTime(acceptance);
+                case MetadataRecord.SetAcceptance acceptance -> newHistory = newHistory.withAcceptance(acceptance);
                 case MetadataRecord.AddEarlierGeneration(GenerationHistory generation) ->
                     newHistory = newHistory.addEarlierGeneration(generation);
                 case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);

@@ -59,12 +59,12 @@ public sealed interface MetadataRecord {
     /**
      * The first change by a newly active controller, after the image at {@code previousIndex}. See {@link MetadataHistory}.
      *
-     * @param timeMs the controller's wall clock, but above that of the preceding activation, so a lower value is no descendant's
+     * @param number one more than that of the preceding activation, or 0 below feature version 4
      */
     @WireTag(100)
     @Since(2)
     record BeginActivation(
-            long activationId, long previousIndex, @Since(4) long timeMs) implements MetadataRecord {
+            long activationId, long previousIndex, @Since(4) long number) implements MetadataRecord {
         public BeginActivation(long activationId, long previousIndex) {
             this(activationId, previousIndex, 0);
         }
@@ -73,7 +73,7 @@ public sealed interface MetadataRecord {
     /** See {@link GenerationHistory}. */
     @WireTag(103)
     @Since(4)
-    record SetAcceptanceTime(int brokerId, long timeMs) implements MetadataRecord {}
+    record SetAcceptance(int brokerId, long activationNumber) implements MetadataRecord {}
 
     /** Written by a recovery. */
     @WireTag(104)

@@ -38,7 +38,46 @@ class MetadataHistoryTest {
         assertThat(image.descendsFrom(99, image.getIndex() - 1)).isFalse();
     }
 
+    @Test
+    void foreignImageIsAbandonedOnlyIfItLacksTheAcceptance() {
+        MetadataImage accepted = acceptBroker(activateController(backup, 22, 6));
+        GenerationHistory history = accepted.getGenerationHistory();
+        MetadataImage sibling = activateController(backup, 33, 6);
+
+        assertThat(history.isAbandoned(1, backup.getStamp())).isFalse();
+        assertThat(history.isAbandoned(1, activateController(accepted, 44, 9).getStamp()))
+                .isFalse();
+        assertThat(history.isAbandoned(1, backup.applyRecords(9, List.of()).getStamp()))
+                .isTrue();
+        assertThat(history.isAbandoned(1, sibling.getStamp())).isTrue();
+        assertThat(history.isAbandoned(1, activateController(sibling, 44, 9).getStamp()))
+                .isTrue();
+        assertThat(history.isAbandoned(2, sibling.getStamp())).isFalse();
+    }
+
+    @Test
+    void imageBeforeTheRetainedActivationsIsAbandonedOnlyAfterALaterAcceptance() {
+        MetadataImage image = acceptBroker(backup);
+        for (int count = 0; count < MetadataHistory.MAX_ACTIVATION_COUNT; count++) {
+            image = activateController(image, 100 + count, image.getIndex() + 1);
+        }
+
+        assertThat(image.getGenerationHistory().isAbandoned(1, backup.getStamp()))
+                .isFalse();
+        assertThat(acceptBroker(image).getGenerationHistory().isAbandoned(1, backup.getStamp()))
+                .isTrue();
+    }
+
+    private static MetadataImage acceptBroker(MetadataImage image) {
+        return image.applyRecords(
+                image.getIndex(),
+                List.of(new MetadataRecord.SetAcceptance(1, image.getHistory().getActivationNumber())));
+    }
+
     private static MetadataImage activateController(MetadataImage image, long activationId, long index) {
-        return image.applyRecords(index, List.of(new MetadataRecord.BeginActivation(activationId, image.getIndex())));
+        return image.applyRecords(
+                index,
+                List.of(new MetadataRecord.BeginActivation(
+                        activationId, image.getIndex(), image.getHistory().getActivationNumber() + 1)));
     }
 }

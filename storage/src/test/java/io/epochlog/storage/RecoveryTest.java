@@ -102,7 +102,7 @@ class RecoveryTest {
         long firstSequence = empty.walPosition().sequence();
         assertThat(empty.clusterId()).isNull();
         fixture.beginIncarnation();
-        fixture.store.recordMetadataIndex(17, new ActivationStamp(3, 4));
+        fixture.store.recordMetadataIndex(17, new ActivationStamp(2, List.of(3L, 4L)));
         fixture.getLog().startEpoch(1);
         fixture.awaitDurable();
         DiskReport expected = new DiskReport(
@@ -124,10 +124,12 @@ class RecoveryTest {
 
     @Test
     void reportsActivationFromWalAndCheckpointAtFeatureVersion4() {
-        ActivationStamp activation = new ActivationStamp(3, 4);
+        ActivationStamp activation = new ActivationStamp(2, List.of(3L, 4L));
         fixture.store.raiseFeatureVersion(FeatureVersion.V4);
         fixture.store.recordMetadataIndex(17, activation);
         fixture.getLog().startEpoch(1);
+        fixture.store.recordMetadataIndex(18, activation);
+        fixture.getLog().startEpoch(2);
         fixture.awaitDurable();
 
         fixture.restartAfterPowerLoss();

@@ -38,7 +38,7 @@ class WalLogStoreTest {
     void idleStoreDoesNothingAndHoldsOneFile() {
         fixture.appendEpoch(1, 100, 700);
         fixture.forceCheckpoint();
-        fixture.store.recordMetadataIndex(5, new ActivationStamp(1, 1));
+        fixture.store.recordMetadataIndex(5, new ActivationStamp(1, List.of(1L)));
         long stepCount = fixture.simulation.getStepCount();
         fixture.simulation.runForMs(3_600_000);
         assertThat(fixture.simulation.getStepCount()).isEqualTo(stepCount);

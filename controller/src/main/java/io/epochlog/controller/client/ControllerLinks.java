@@ -173,9 +173,11 @@ final class ControllerLinks {
                 connection = network.connect(
                         controllerId, Objects.requireNonNull(endpoints.get(controllerId)), PeerService.CONTROL, this);
                 silentTicks = 0;
+                sentReport = MetadataReport.EMPTY;
             }
+            MetadataReport previousReport = sentReport;
             sentReport = listener.createReport();
-            sendMessage(new BrokerMessage.Ping(sentReport, false));
+            sendMessage(new BrokerMessage.Ping(sentReport.omitKnownAncestors(previousReport), false));
         }
 
         /** A replaced controller can have a new address, and any announcement can be outdated, so all are tried in turn. */

@@ -3,6 +3,7 @@ package io.epochlog.controller.protocol;
 import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.codec.Since;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,40 @@ public record MetadataReport(
     public static final long NO_IMAGE = -1;
     public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0, null);
 
+    /** Returns this report as it is sent after {@code previous} on one connection: thousands of activations are not repeated. */
+    public MetadataReport omitKnownAncestors(MetadataReport previous) {
+        return newestImage != null && previous.hasActivationOf(newestImage)
+                ? withNewestImage(newestImage.omitAncestors())
+                : this;
+    }
+
+    /** Reverses {@link #omitKnownAncestors}. */
+    public MetadataReport restoreAncestors(MetadataReport previous) {
+        return newestImage != null && previous.hasActivationOf(newestImage)
+                ? withNewestImage(new ImageStamp(
+                        newestImage.index(),
+                        Objects.requireNonNull(previous.newestImage).activation()))
+                : this;
+    }
+
+    private boolean hasActivationOf(ImageStamp stamp) {
+        return newestImage != null
+                && newestImage.activation().getActivationId()
+                        == stamp.activation().getActivationId();
+    }
+
+    private MetadataReport withNewestImage(ImageStamp stamp) {
+        return new MetadataReport(
+                clusterId,
+                generation,
+                activationId,
+                imageIndex,
+                highestIndex,
+                persistedBarrier,
+                recoveryBarrier,
+                stamp);
+    }
+
     /** Returns whether {@code image} is of the broker's cluster, and has everything that the broker has seen. */
     public boolean acceptsImage(MetadataImage image) {
         return clusterId != null && clusterId.equals(image.getClusterId()) && !refusesImage(image);
@@ -43,6 +78,7 @@ public record MetadataReport(
                         || image.getHistory().lacksBarrier(recoveryBarrier)
                         || !image.descendsFrom(activationId, imageIndex)
                         || (newestImage != null
-                                && !image.descendsFrom(newestImage.activation().activationId(), newestImage.index())));
+                                && !image.descendsFrom(
+                                        newestImage.activation().getActivationId(), newestImage.index())));
     }
 }

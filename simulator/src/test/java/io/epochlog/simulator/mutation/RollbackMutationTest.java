@@ -32,6 +32,12 @@ final class RollbackMutationTest {
         RECOVERY_FORGETS_ACCEPTANCES(
                 "abandonedDiskIsRefusedAfterTwoRecoveries",
                 Patch.overrideResult("controller.RecoverySnapshot#encodeSnapshot -> isEmpty", true)),
+        ACTIVATIONS_ARE_COMPARED_BY_NUMBER(
+                "abandonedDiskIsRefusedOnAConnectionThatPrecedesTheActivation",
+                Patch.overrideResult("metadata.ActivationStamp#lacksActivation -> equals", true)),
+        OMITTED_ANCESTORS_ARE_NOT_RESTORED(
+                "abandonedDiskIsRefusedOnAConnectionThatPrecedesTheActivation",
+                Patch.overrideResult("controller.protocol.MetadataReport#restoreAncestors -> hasActivationOf", false)),
         ACTIVATION_IN_WAL_IS_IGNORED(
                 "awaitedBrokerWithoutItsImageRevealsTheRollbackAtAnyIndex",
                 Patch.replaceCall(

@@ -301,24 +301,34 @@ final class MetadataRollbackTest {
         assertRefusalAndRebuild(C, 10);
     }
 
-    /** The disk passes for one of a later activation, which an undetected rollback has lost. */
+    /** The abandoned history has as many activations as the remaining one or more, and a later clock. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "5, false", "5, true"})
+    void diskOfAHistoryWithItsOwnActivationsIsRefused(int activationCount, boolean keepsImage) {
+        SimulatedDisk.Snapshot abandonedSnapshot = abandonActivations(activationCount);
+
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().restoreBlockSnapshot(abandonedSnapshot);
+        if (!keepsImage) {
+            scenario.getNode(C).getDisk().deleteTree("metadata");
+        }
+        expectRefusal(C);
+        startNodes(List.of(C));
+
+        assertRefusalAndRebuild(C, 3);
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void diskOfAHistoryWhoseClockWasAheadDoesNotHaltTheControllers() {
-        SimulatedDisk.Snapshot abandonedSnapshot = Scenario.runSetUp(() -> {
-            Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
-            CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).shiftWallClock(3_600_000));
-            stopNodes(CONTROLLER_IDS, SimulatedNode::kill);
-            startNodes(CONTROLLER_IDS);
-            SimulatedDisk.Snapshot snapshot = scenario.getNode(C).getDisk().captureSnapshot();
-            CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).shiftWallClock(-3_600_000));
-            restartOnSnapshots(snapshots);
-            return snapshot;
-        });
-
+    void abandonedDiskIsRefusedOnAConnectionThatPrecedesTheActivation() {
+        SimulatedDisk.Snapshot abandonedSnapshot = abandonActivations(3);
+        stopNodes(List.of(A, B), SimulatedNode::kill);
+        stopNodes(CONTROLLER_IDS, SimulatedNode::kill);
         startOnSnapshot(C, abandonedSnapshot);
+        startNodes(CONTROLLER_IDS);
 
-        assertThat(scenario.cluster.findInactiveReason()).isNull();
+        startNodes(List.of(A, B));
+
+        assertRefusalAndRebuild(C, 3);
     }
 
     /** The refusal does not depend on the number of lost epochs. */
@@ -382,6 +392,22 @@ final class MetadataRollbackTest {
         restartOnSnapshots(snapshots);
         scenario.commitRecords(scenario.getLeaderId(), 7);
         return abandonedSnapshot;
+    }
+
+    /** Returns a disk of broker C from a lost history in which the controllers restarted, with clocks that were an hour ahead. */
+    private SimulatedDisk.Snapshot abandonActivations(int activationCount) {
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = captureSnapshots(scenario.cluster.listNodeIds());
+        CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).shiftWallClock(3_600_000));
+        for (int activationIndex = 0; activationIndex < activationCount; activationIndex++) {
+            stopNodes(CONTROLLER_IDS, SimulatedNode::kill);
+            startNodes(CONTROLLER_IDS);
+        }
+        // The new epoch makes the WAL record the last activation.
+        runElections(1);
+        SimulatedDisk.Snapshot snapshot = scenario.getNode(C).getDisk().captureSnapshot();
+        CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).shiftWallClock(-3_600_000));
+        restartOnSnapshots(snapshots);
+        return snapshot;
     }
 
     private void startOnSnapshot(int brokerId, SimulatedDisk.Snapshot snapshot) {

@@ -26,6 +26,7 @@ import io.epochlog.storage.wal.WalVerifier;
 import io.epochlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -231,8 +232,13 @@ public final class StoreJournal {
 
     private void writeMetadataIndex() {
         if (metadataEntry.metadataIndex() > state.getMetadataIndex()) {
-            state.applyEntry(metadataEntry);
-            wal.appendEntry(metadataEntry, state.getFeatureVersion());
+            boolean writesActivation = state.getFeatureVersion() >= FeatureVersion.V4
+                    && !Objects.equals(metadataEntry.activation(), state.findActivation());
+            WalEntry entry = writesActivation
+                    ? metadataEntry
+                    : new WalEntry.RecordMetadataIndex(metadataEntry.metadataIndex(), null);
+            state.applyEntry(entry);
+            wal.appendEntry(entry, state.getFeatureVersion());
         }
     }
 

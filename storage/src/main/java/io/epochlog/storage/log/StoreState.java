@@ -170,7 +170,7 @@ public final class StoreState {
             case WalEntry.RaiseFeatureVersion raise -> featureVersion = raise.featureVersion();
             case WalEntry.RecordMetadataIndex record -> {
                 metadataIndex = record.metadataIndex();
-                activation = record.activation();
+                activation = record.activation() != null ? record.activation() : activation;
             }
             case WalEntry.MarkDamaged mark -> damagedPartitions.add(mark.partitionId());
             case WalEntry.BeginIncarnation begin -> {

@@ -45,7 +45,7 @@ public sealed interface WalEntry {
     @WireTag(5)
     record DeleteLog(PartitionId partitionId) implements WalEntry {}
 
-    /** Raises the persisted metadata index (R13), and names the history that it belongs to (R16). */
+    /** Raises the persisted metadata index (R13), and names the history that it belongs to (R16). A null {@code activation} is unchanged. */
     @WireTag(6)
     record RecordMetadataIndex(
             long metadataIndex, @Since(4) @Nullable ActivationStamp activation) implements WalEntry {}
