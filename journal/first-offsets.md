@@ -5,7 +5,7 @@ topic ID nor an epoch. Release 0.3.3 guessed from generations, owned partitions 
 still had four known losses. A default KafkaJS member was a fifth: it rejoins before it commits, finds no offset, and starts at the end.
 
 **Decision.** The successor begins with an offset gap, so every old position is before its first record (`FirstOffsets`). Commits resolve to the
-earliest record, and a group with members at the deletion gets the first offsets (`SuccessorOffsets`).
+earliest record, and a group with a subscription or offsets at the deletion gets the first offsets (`SuccessorOffsets`).
 
 Of 22 Java, librdkafka, kafka-python and KafkaJS consumers, this many missed records:
 
@@ -72,6 +72,9 @@ Cost: a consumer of the deleted topic gets no error for successor records that e
 | The deletion waits until all coordinators have committed their markers | Not built: it needs a new report, and state that survives a controller failover |
 | The metadata has each name's deletion index, and each offsets log the last index that it has marked | Chosen: a new coordinator completes the marking. One small write per offsets partition and deletion |
 | Drop the markers when the group becomes empty | **Wrong**, and found by an independent tester (a model): KafkaJS leaves and restarts when its topic is absent for a few seconds. It skipped 400 records in 2 of 9 recreations |
+| Mark only groups that have members | **Wrong**, and found by the same tester: a kafka-python consumer whose session expired 0.8 s before the deletion skipped 8 of 8 records. Every group with offsets is marked now |
+| Store the first offsets of an empty group at the creation | Offsets never expire, so an abandoned group would stay and show a lag. OffsetFetch answers from the marker instead, until a join, a commit or OffsetDelete stores them |
+| Remove the marker if the memory limit refuses the first offsets | **Wrong**: the group then started at the end. The marker stays |
 
 `experiments/deletion-markers` models the chosen rule. It was written after the code; 1,000,000 schedules pass, and four weakened variants fail.
 

@@ -203,6 +203,7 @@ final class OffsetCommitApi {
     private static OffsetDeleteResponseData runDelete(
             Shard shard, RequestContext context, OffsetDeleteRequestData request, DeletionOrder order) {
         request.topics().forEach(topic -> shard.getReleasedOffsets().checkRemoval(request.groupId(), topic.name()));
+        request.topics().forEach(topic -> shard.getSuccessorOffsets().replaceMarker(request.groupId(), topic.name()));
         OffsetDeleteResponseData response = shard.callGroup(
                 request.groupId(),
                 machine -> machine.getStateMachine()

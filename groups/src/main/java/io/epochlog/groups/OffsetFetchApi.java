@@ -183,7 +183,10 @@ final class OffsetFetchApi {
                             .toList());
         }
         Map<Integer, CommittedOffset> offsets =
-                shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
+                new HashMap<>(shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes));
+        shard.getSuccessorOffsets()
+                .listFirstOffsets(groupId, topic, indexes)
+                .forEach(entry -> offsets.put(entry.partitionIndex(), entry));
         return new OffsetFetchResponseTopics()
                 .setTopicId(topic.id())
                 .setName(topic.name())

@@ -168,6 +168,9 @@ final class Shard {
     void changeOffsets(OffsetChange change) {
         transactions.getPendingOffsets().removeSuperseded(change);
         writer.addOffsetChange(change);
+        if (!change.removal()) {
+            successorOffsets.handleCommit(change.groupId(), change.topicName());
+        }
     }
 
     GroupThread getThread() {

@@ -4,7 +4,6 @@ import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.DeletionMarker;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
-import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.metadata.DeletedNames;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.LinkedHashMap;
@@ -24,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R12: a group that has members at a topic's deletion gets the successor's first offsets. Without them, a
- * member that rejoins with {@code auto.offset.reset=latest} would skip records. Confined to the group thread.
+ * R12: a group with a subscription or offsets in a topic at its deletion gets the successor's first offsets. Without them, a
+ * consumer that resumes with {@code auto.offset.reset=latest} would skip records. Confined to the group thread.
  *
  * <p>The offsets log holds the index of the last deletion whose markers it has, ahead of every later change of a group. A
  * coordinator therefore adds exactly the markers that a failed one did not commit, and no deletion waits for them.
@@ -62,13 +61,16 @@ final class SuccessorOffsets {
         }
         Set<String> staleGroupIds = new TreeSet<>();
         for (DeletionMarker marker : listMarkers()) {
-            TopicMetadata successor = groups.getGroupIds().contains(marker.groupId()) ? replaceMarker(marker) : null;
-            if (successor != null) {
+            TopicMetadata successor = findSuccessor(marker);
+            if (successor != null && groups.getGroupIds().contains(marker.groupId())) {
                 if (shard.getTopics().mayReuseOffsets(successor)) {
                     staleGroupIds.add(marker.groupId());
                 }
-            } else if (shard.getTopics().getFeatureVersion() >= FeatureVersion.V4
-                    && markers.findValue(marker) == null) {
+                if (tryReplaceMarker(marker)) {
+                    continue;
+                }
+            }
+            if (shard.getTopics().getFeatureVersion() >= FeatureVersion.V4 && markers.findValue(marker) == null) {
                 markers.putValue(marker, marker);
             }
         }
@@ -78,29 +80,76 @@ final class SuccessorOffsets {
     }
 
     /**
-     * Must follow the join of a group's first member. An empty group keeps its markers, because KafkaJS leaves and restarts while
-     * its topic is absent. It gets no offsets meanwhile, which would show a lag if it never returns.
+     * Must follow the join of a group's first member. Until then, or until a commit, an empty group has only markers, since
+     * offsets would keep it from expiring and show a lag if it never returns.
      */
     void handleGroupStart(String groupId) {
-        listMarkers(groupId).forEach(this::replaceMarker);
+        listMarkers(groupId).forEach(this::tryReplaceMarker);
+    }
+
+    /** Must follow a commit, which shows that a group without members uses the successor. */
+    void handleCommit(String groupId, String topicName) {
+        if (hasMarker(groupId, topicName)) {
+            tryReplaceMarker(new DeletionMarker(groupId, topicName));
+        }
     }
 
     void handleGroupDeletion(String groupId) {
         listMarkers(groupId).forEach(this::removeMarker);
     }
 
-    /** Returns the successor whose first offsets have replaced {@code marker}, or null if it does not exist yet. */
-    private @Nullable TopicMetadata replaceMarker(DeletionMarker marker) {
-        TopicMetadata successor =
-                shard.getTopics().topicMetadata(marker.topicName()).orElse(null);
-        if (successor != null) {
-            storeFirstOffsets(marker.groupId(), successor);
-            removeMarker(marker);
+    /** Stores the first offsets if the group has a marker and the successor exists. Throws at the memory limit. */
+    void replaceMarker(String groupId, String topicName) {
+        DeletionMarker marker = new DeletionMarker(groupId, topicName);
+        TopicMetadata successor = findSuccessor(marker);
+        if (successor == null || !hasMarker(groupId, topicName)) {
+            return;
         }
-        return successor;
+        List<Integer> indexes =
+                IntStream.range(0, successor.partitionCount()).boxed().toList();
+        List<CommittedOffset> offsets = listFirstOffsets(groupId, successor, indexes);
+        if (!offsets.isEmpty()) {
+            OffsetChange commit = new OffsetChange(groupId, topicName, successor.id(), offsets, false);
+            shard.getOffsetMemory().checkCommits(List.of(commit));
+            shard.getWriter().addOffsetChange(commit);
+        }
+        removeMarker(marker);
     }
 
-    /** Offsets count like a subscription, since a client that sees the deletion first can have unsubscribed because of it. */
+    /**
+     * Returns the offsets that the group's marker implies for those {@code indexes} that have none. Offset 0 is below the first
+     * offset, and so follows the log start. KafkaJS commits a negative offset for none.
+     */
+    List<CommittedOffset> listFirstOffsets(String groupId, TopicMetadata topic, List<Integer> indexes) {
+        if (!hasMarker(groupId, topic.name())) {
+            return List.of();
+        }
+        Map<Integer, CommittedOffset> stored =
+                shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
+        boolean hasInitialGap = shard.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
+        return indexes.stream()
+                .filter(index -> index >= 0 && index < topic.partitionCount())
+                .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
+                .map(index -> new CommittedOffset(
+                        index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
+                .toList();
+    }
+
+    /** Returns false at the memory limit, which counts and logs the refusal. The marker then still answers OffsetFetch. */
+    private boolean tryReplaceMarker(DeletionMarker marker) {
+        try {
+            replaceMarker(marker.groupId(), marker.topicName());
+            return true;
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
+    private @Nullable TopicMetadata findSuccessor(DeletionMarker marker) {
+        return shard.getTopics().topicMetadata(marker.topicName()).orElse(null);
+    }
+
+    /** Offsets count like a subscription: their consumer can be stopped, or have unsubscribed because it saw the deletion first. */
     private void markRecordedDeletions() {
         DeletedNames deletedNames = shard.getTopics().getDeletedNames();
         long markedIndex = Objects.requireNonNullElse(deletionIndex.findValue(DELETION_INDEX_KEY), 0L);
@@ -108,13 +157,15 @@ final class SuccessorOffsets {
             return;
         }
         deletionIndex.putValue(DELETION_INDEX_KEY, deletedNames.lastDeletionIndex());
-        for (String groupId : groups.getGroupIds()) {
-            Stream.concat(
-                            getSubscribedNames(groupId).stream(),
-                            shard.getOffsets().listTopics(groupId).stream().map(TopicOffsets::getTopicName))
-                    .filter(topicName -> deletedNames.getDeletionIndex(topicName) > markedIndex)
-                    .forEach(topicName -> addMarker(groupId, topicName));
-        }
+        Stream.concat(
+                        groups.getGroupIds().stream()
+                                .flatMap(groupId -> getSubscribedNames(groupId).stream()
+                                        .map(topicName -> new DeletionMarker(groupId, topicName))),
+                        shard.getOffsets()
+                                .streamTopics()
+                                .map(topic -> new DeletionMarker(topic.getGroupId(), topic.getTopicName())))
+                .filter(marker -> deletedNames.getDeletionIndex(marker.topicName()) > markedIndex)
+                .forEach(marker -> addMarker(marker.groupId(), marker.topicName()));
     }
 
     private Set<String> getSubscribedNames(String groupId) {
@@ -125,45 +176,24 @@ final class SuccessorOffsets {
         };
     }
 
-    /** Offset 0 is below the first offset, and so follows the log start. KafkaJS commits a negative offset for none. */
-    private void storeFirstOffsets(String groupId, TopicMetadata topic) {
-        List<Integer> indexes =
-                IntStream.range(0, topic.partitionCount()).boxed().toList();
-        Map<Integer, CommittedOffset> stored =
-                shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
-        boolean hasInitialGap = shard.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
-        List<CommittedOffset> offsets = indexes.stream()
-                .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
-                .map(index -> new CommittedOffset(
-                        index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
-                .toList();
-        if (offsets.isEmpty()) {
-            return;
-        }
-        OffsetChange commit = new OffsetChange(groupId, topic.name(), topic.id(), offsets, false);
-        try {
-            shard.getOffsetMemory().checkCommits(List.of(commit));
-        } catch (ApiException _) {
-            // The refusal is counted and logged, and the group's own commits in this topic get it too.
-            return;
-        }
-        shard.getWriter().addOffsetChange(commit);
-    }
-
-    /** R15: a group with a regular expression can outlive any number of topics that are never recreated. */
+    /** R15: any number of topics can be deleted and never recreated. */
     private void limitMarkerBytes() {
         long maxBytes = shard.getOffsetMemory().getMaxMarkerBytes();
-        int removedCount = 0;
-        for (; markers.getHeapBytes() > maxBytes; removedCount++) {
-            removeMarker(markers.getValues().iterator().next());
-        }
-        if (removedCount > 0) {
+        while (markers.getHeapBytes() > maxBytes) {
+            DeletionMarker oldest = markers.getValues().iterator().next();
+            removeMarker(oldest);
+            shard.getThread().getMetrics().droppedMarkers().increment();
             LOG.warn(
-                    "Removed the oldest markerCount={} subscriptions to deleted topics above maxBytes={}, a share of"
-                            + " group.offsets.max.bytes; auto.offset.reset applies if those topics are recreated",
-                    removedCount,
+                    "Dropped the deletion marker of group={} in topic={} above maxBytes={}, a share of"
+                            + " group.offsets.max.bytes; auto.offset.reset applies to that group in a recreated topic",
+                    oldest.groupId(),
+                    oldest.topicName(),
                     maxBytes);
         }
+    }
+
+    private boolean hasMarker(String groupId, String topicName) {
+        return markedNamesByGroupId.getOrDefault(groupId, Set.of()).contains(topicName);
     }
 
     private List<DeletionMarker> listMarkers() {

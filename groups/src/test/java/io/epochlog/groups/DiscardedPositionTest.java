@@ -134,7 +134,7 @@ class DiscardedPositionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void storesNoFirstOffsetForGroupThatStartedAfterDeletion(boolean startsAfterCreation) {
-        client.commitOffset(5, 0);
+        otherClient.commitOffset(5, 0);
         deleteTopic();
         if (!startsAfterCreation) {
             fixture.awaitResponse(member.joinAndSync());
@@ -150,10 +150,7 @@ class DiscardedPositionTest {
     /** R15. */
     @Test
     void dropsOldestMarkersAboveTheirShareOfMemory() {
-        CoordinatorFixture smallFixture = CoordinatorFixture.startCoordinator(
-                1,
-                new GroupSettings(
-                        1, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 200_000, 200_000));
+        CoordinatorFixture smallFixture = startSmallCoordinator();
         List<String> names =
                 IntStream.range(0, 100).mapToObj(index -> "topic-" + index).toList();
         names.forEach(name -> smallFixture.createTopic(name, 1));
@@ -172,6 +169,29 @@ class DiscardedPositionTest {
                         .topics())
                 .extracting(topic -> topic.name())
                 .containsExactly(names.getLast());
+        assertThat(smallFixture.getCount("group_dropped_deletion_markers_total"))
+                .isPositive();
+    }
+
+    @Test
+    void resumesAtFirstOffsetIfMemoryLimitRefusesFirstOffsets() {
+        CoordinatorFixture smallFixture = startSmallCoordinator();
+        OffsetClient smallClient =
+                new OffsetClient(smallFixture, "billing", "events", smallFixture.createTopic("events", 1));
+        smallFixture.awaitResponse(new ClassicMember(smallFixture, 5).joinAndSync());
+        smallFixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        smallFixture.createSuccessor("events", 40_000, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        smallFixture.failOver();
+
+        assertThat(smallClient.fetchOffsets()).isEmpty();
+        assertThat(smallClient.fetchOffsets(0, 39_999)).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    private static CoordinatorFixture startSmallCoordinator() {
+        return CoordinatorFixture.startCoordinator(
+                1,
+                new GroupSettings(
+                        1, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 200_000, 200_000));
     }
 
     private void reassignRecreatedTopic(Runnable afterRecreation) {
