@@ -25,14 +25,24 @@ Later checkpoints wait for a stable barrier by argument alone: 500,000 schedules
 | An upgraded cluster before finalization | Observed ages alone. At 50 MB/s and a long retention, a broker gains 4.3 TB a day until the finalization | The wall clock rules of 0.3.3, which were built first: a jump while a broker was down expired records early. Storing the time of each shutdown: an emptied broker has none |
 | The stamps from before the finalization | They count: the operator declares that the clocks are right | Ages from the finalization: every upgraded cluster would hold up to twice its retention |
 | The first time | The lowest of the brokers' medians, less the jumps that they remember | The controller's clock: one wrong clock expires records early (seed 15) |
-| Barriers | None for expiries. The leader syncs its own image before it applies one | One each: the metadata would never be stable |
+| Barriers | None for expiries. Brokers report their synced index instead | One each: the metadata would never be stable |
 
 `ClockJumpFile` is deleted. Provisional stamps and the jumps in memory stay, for the first time only. `ObservedAges` also stays for logs whose last stamp is provisional
 or in the future, because stamps never decrease. `isLogStartCommitted` stays for successors of older leaders. The follower-first expiry is deleted.
 
 At first the leader applied an expiry at once. After a power loss and `cluster recover`, the earliest offset fell from 10 to 0
-(`expiryHoldsAfterAPowerLossAndAClusterRecovery`). Waiting for a majority of brokers would stop size limits while most are down, and waiting for a successful write
-would keep a full disk full. So the leader waits for one attempt, and an expiry that only a lost disk had can still be undone.
+(`expiryHoldsAfterAPowerLossAndAClusterRecovery`). Next it waited for one attempt to sync its own image, so an expiry that only a lost disk had was still undone.
+
+| Wait for | Outcome |
+|---|---|
+| A majority | Stops size limits while most brokers are down |
+| Nothing, but hide the log start from clients | Not built: the earliest offset would be unavailable after every expiry |
+| The index in heartbeats | Not built: up to three heartbeat intervals for each expiry, and for a failover that follows one |
+| **A majority, or else all live brokers and at least two** | Chosen (`ExpiryDurability`). Whoever loses the expiry has lost a majority's disks, or all that took writes |
+
+I had assumed that a full disk cannot sync the image. It can, from its reserve, and without the reserve no checkpoint frees anything either.
+An expiry causes at most one extra sync per broker and heartbeat interval; that cost was not measured. Brokers before 0.4.0 report no index, so expiries have barriers while
+one is live. A leader stops waiting if such a controller becomes active meanwhile. The rule was not added to the model.
 
 ## Measurements
 

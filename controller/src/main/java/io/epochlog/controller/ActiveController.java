@@ -62,6 +62,7 @@ final class ActiveController {
     private final UnconfirmedBrokers unconfirmedBrokers;
     private final RollbackGuard rollbackGuard;
     private final RetentionTimeSource retentionTime;
+    private final ExpiryDurability expiryDurability = new ExpiryDurability();
     private final long activationId;
     private final Runnable barrierTrigger;
     private final Runnable maintenanceTrigger;
@@ -220,6 +221,10 @@ final class ActiveController {
         return retentionTime;
     }
 
+    ExpiryDurability getExpiryDurability() {
+        return expiryDurability;
+    }
+
     boolean isVoter(int nodeId) {
         return log.getControllerEndpoints().containsKey(nodeId);
     }
@@ -227,6 +232,7 @@ final class ActiveController {
     void runTick() {
         detector.runTick();
         firstOffsets.finishOverdueDeletions();
+        expiryDurability.notifyWaitingBrokers(committedState.get().getImage());
         barrierTrigger.run();
         drainTrigger.run();
         reassignmentTrigger.run();
@@ -353,10 +359,7 @@ final class ActiveController {
             case ControllerRequest.AlterClusterSettings alter -> topics.alterClusterSettings(batch, alter);
             case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
-            case ControllerRequest.ExpireRecords expire -> {
-                retentionTime.checkElapsed(expire.timeMs());
-                expire.expiries().forEach(expiry -> topics.expireRecords(batch, expiry));
-            }
+            case ControllerRequest.ExpireRecords expire -> expireRecords(batch, expire);
             case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
             case ControllerRequest.FinalizeUpgrade _ -> finalizeUpgrade(batch);
             case ControllerRequest.AddControllers add ->
@@ -364,6 +367,18 @@ final class ActiveController {
             case ControllerRequest.RestoreLineages restore -> restoreLineages(batch, restore);
         }
         return reply;
+    }
+
+    private void expireRecords(WriteBatch batch, ControllerRequest.ExpireRecords request) {
+        retentionTime.checkElapsed(request.timeMs());
+        if (request.expiries().isEmpty()) {
+            return;
+        }
+        ExpiryDurability.requireSecondLiveBroker(batch.getImage());
+        if (upgrade.mayHaveLiveOldBroker(batch.getImage())) {
+            batch.addBarrier();
+        }
+        request.expiries().forEach(expiry -> topics.expireRecords(batch, expiry));
     }
 
     private void finalizeUpgrade(WriteBatch batch) {

@@ -11,6 +11,7 @@ import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RetentionTimeSample;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.PeerConnection;
 import java.nio.ByteBuffer;
@@ -82,12 +83,14 @@ final class BrokerSession {
                     controller.getRetentionTime().recordWallClock(identity, timeMs);
                 }
             }
+            case BrokerMessage.ReportPersistence report -> recordPersistence(report);
             case BrokerMessage.ReportFollowers(FollowerReport report) -> handleFollowerReport(report);
             default -> throw new MalformedDataException("unexpected message on the CONTROL service");
         }
     }
 
     void handleClose() {
+        controller.getExpiryDurability().removeSession(this);
         if (identity != null) {
             controller.getDetector().handleDisconnect(identity);
         }
@@ -189,6 +192,9 @@ final class BrokerSession {
                 .recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs(), heartbeat.diskFull());
         if (firstHeartbeat) {
             controller.getUpgrade().recordProtocolVersion(sender, connection.getProtocolVersion());
+            if (connection.getProtocolVersion() < FeatureVersion.V4) {
+                recordPersistence(ExpiryDurability.OLD_RELEASE_REPORT);
+            }
             inbox.clearMessages();
             pushDeltas();
         }
@@ -202,6 +208,11 @@ final class BrokerSession {
                         controller.getRetentionTime().getTimeMs())
                 : null;
         sendMessage(new ControllerMessage.HeartbeatAck(confirmedMs, image.getIndex(), retentionTime));
+    }
+
+    private void recordPersistence(BrokerMessage.ReportPersistence report) {
+        controller.getExpiryDurability().putReport(this, report);
+        controller.getExpiryDurability().notifyWaitingBrokers(controller.getCommittedState().getImage());
     }
 
     private void handleFollowerReport(FollowerReport report) {

@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -51,14 +52,18 @@ final class FeatureUpgrade {
         }
     }
 
+    /** Returns whether a live broker can run a release before 0.4.0. */
+    boolean mayHaveLiveOldBroker(MetadataImage image) {
+        return image.getFeatureVersion() < FeatureVersion.V4
+                && image.getBrokers().stream().anyMatch(broker -> broker.live() && !isUpgraded(broker));
+    }
+
     void finalizeUpgrade(WriteBatch batch) {
         if (batch.getImage().getFeatureVersion() == FeatureVersion.LATEST) {
             return;
         }
         List<Integer> brokerIds = batch.getImage().getBrokers().stream()
-                .filter(broker -> !broker.live()
-                        || !broker.identity()
-                                .equals(upgradedBrokers.get(broker.identity().brokerId())))
+                .filter(broker -> !broker.live() || !isUpgraded(broker))
                 .map(broker -> broker.identity().brokerId())
                 .toList();
         List<Integer> controllerIds = log.listPeerIdsWithoutVersion(FeatureVersion.LATEST);
@@ -70,5 +75,9 @@ final class FeatureUpgrade {
                             + " are down or run an earlier one; upgrade and start them, or decommission those brokers");
         }
         raiseVersion(batch, FeatureVersion.LATEST);
+    }
+
+    private boolean isUpgraded(BrokerState broker) {
+        return broker.identity().equals(upgradedBrokers.get(broker.identity().brokerId()));
     }
 }

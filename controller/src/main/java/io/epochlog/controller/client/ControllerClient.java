@@ -64,6 +64,7 @@ public final class ControllerClient implements ControllerChannel {
     private final Metrics.Counter recoveryCounter;
     private final MetadataReplica replica;
     private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
+    private final LogStartWaiters logStartWaiters;
     private final PendingRequests requests;
     private final NewConnectionIndex newConnectionIndex = new NewConnectionIndex();
     private final ElectionWaiters electionWaiters;
@@ -109,7 +110,8 @@ public final class ControllerClient implements ControllerChannel {
         requests = new PendingRequests(runtime.loop(), this::describeDelay);
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
         this.controllers = links.getEndpoints();
-        store = new MetadataStore(runtime, links::sendChangedReport);
+        store = new MetadataStore(runtime, this::reportPersistence);
+        logStartWaiters = new LogStartWaiters(store, links);
         replica = new MetadataReplica(store, this::publishUpdate);
         lastWarningMs = runtime.loop().getMonotonicMs();
     }
@@ -148,12 +150,7 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void awaitStableLogStarts(Runnable task) {
-        int generation = getImage().getGeneration();
-        awaitStableMetadata(() -> store.awaitWriteAttempt(() -> {
-            if (getImage().getGeneration() == generation) {
-                task.run();
-            }
-        }));
+        awaitStableMetadata(() -> logStartWaiters.awaitDurableLogStarts(task));
     }
 
     @Override
@@ -300,7 +297,7 @@ public final class ControllerClient implements ControllerChannel {
             lossReviewIndex = getImage().getIndex();
             store.putLostLogs(store.getLostLogs().removeResolved(getImage(), identity));
         }
-        store.flushChanges();
+        store.runTick();
         links.runTick();
         sendRegistrationOrHeartbeat();
         if (fetcher != null) {
@@ -340,6 +337,11 @@ public final class ControllerClient implements ControllerChannel {
                     wasRegistered,
                     runtime.proofDirectory().getHostId()));
         }
+    }
+
+    private void reportPersistence() {
+        links.sendChangedReport();
+        logStartWaiters.sendChangedReport();
     }
 
     private void reportLoad() {
@@ -501,6 +503,7 @@ public final class ControllerClient implements ControllerChannel {
             endRegistrationBefore(links.getActiveGeneration());
             if (newSession || registration == null) {
                 resumeSession();
+                logStartWaiters.handleNewSession();
             }
         }
 
@@ -509,6 +512,7 @@ public final class ControllerClient implements ControllerChannel {
             switch (message) {
                 case ControllerMessage.Registered registered -> handleRegistered(registered);
                 case ControllerMessage.HeartbeatAck ack -> handleAck(ack);
+                case ControllerMessage.ImageDurable(long imageIndex) -> logStartWaiters.raiseDurableIndex(imageIndex);
                 case ControllerMessage.ElectionsExpected expected -> electionWaiters.expectFailure(expected.broker());
                 case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
                 case ControllerMessage.Reply reply ->

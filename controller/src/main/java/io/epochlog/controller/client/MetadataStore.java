@@ -3,6 +3,8 @@ package io.epochlog.controller.client;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
@@ -36,14 +38,21 @@ final class MetadataStore {
     private @Nullable List<MetadataRecord> pendingRecords;
 
     private List<Runnable> pendingCallbacks = new ArrayList<>();
-    private List<Runnable> attemptCallbacks = new ArrayList<>();
     private long persistedBarrier;
+    private long persistedIndex;
+
+    /** No later image has raised a partition's {@code minLogStartOffset}. */
+    private long logStartIndex;
+
+    /** Limits the syncs for expiries to one between two periodic ones. */
+    private boolean expiryFlushAllowed = true;
+
     private boolean dirty;
     private boolean writing;
     private boolean failing;
     private boolean checking;
 
-    /** Reads the file, which blocks. {@code writeListener} runs when {@link #getPersistedBarrier} has risen. */
+    /** Reads the file, which blocks. {@code writeListener} runs after each successful write. */
     MetadataStore(NodeRuntime runtime, Runnable writeListener) {
         this.writeListener = writeListener;
         loop = runtime.loop();
@@ -52,6 +61,7 @@ final class MetadataStore {
                 .createCounter("metadata_write_failures_total", "Failed writes of the broker's copy of the metadata.");
         file = new MetadataFile(runtime.disk());
         content = file.readContent();
+        logStartIndex = getImage().getIndex();
         // After a crash of the process, the end of the file may be only in the page cache.
         persistedBarrier = hasImage() ? 0 : MetadataReport.NO_IMAGE;
         loop.repeatEveryMs(FILE_CHECK_INTERVAL_MS, this::checkFile);
@@ -82,8 +92,21 @@ final class MetadataStore {
         return persistedBarrier;
     }
 
+    /** Returns the index of the last image that is known to be durable, or 0. */
+    long getPersistedIndex() {
+        return persistedIndex;
+    }
+
+    /** Returns the index of an image that has all current log starts. */
+    long getLogStartIndex() {
+        return logStartIndex;
+    }
+
     /** {@code changes} lead from the previous image to {@code image}, or are null after a snapshot. */
     void putImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
+        if (changes == null || changes.stream().anyMatch(this::raisesLogStart)) {
+            logStartIndex = image.getIndex();
+        }
         if (changes == null || pendingRecords == null || pendingRecords.size() + changes.size() > MAX_PENDING_RECORDS) {
             pendingRecords = null;
         } else {
@@ -112,16 +135,6 @@ final class MetadataStore {
         putContent(content);
     }
 
-    /** Runs {@code callback} once all earlier changes are durable or their write has failed, possibly inside this call. */
-    void awaitWriteAttempt(Runnable callback) {
-        if (!hasImage() || !(dirty || writing)) {
-            callback.run();
-            return;
-        }
-        attemptCallbacks.add(callback);
-        putContent(content);
-    }
-
     <T> void computeOnDiskThread(Supplier<T> computation, Consumer<T> callback) {
         diskLoop.execute(() -> {
             T result = computation.get();
@@ -130,28 +143,30 @@ final class MetadataStore {
     }
 
     /** Changes that nobody waits for are written only by this periodic call, so that they take no sync from a failover. */
-    void flushChanges() {
+    void runTick() {
+        expiryFlushAllowed = true;
+        flushChanges();
+    }
+
+    private void flushChanges() {
         if (!dirty || writing || !hasImage()) {
             return;
         }
         MetadataFile.Content writtenContent = content;
         List<MetadataRecord> changes = pendingRecords;
         List<Runnable> callbacks = pendingCallbacks;
-        List<Runnable> callbacksAfterAttempt = attemptCallbacks;
         pendingRecords = new ArrayList<>();
         pendingCallbacks = new ArrayList<>();
-        attemptCallbacks = new ArrayList<>();
         dirty = false;
         writing = true;
         diskLoop.execute(() -> {
             try {
                 file.writeContent(writtenContent, changes);
                 loop.execute(
-                        () -> completeWrite(writtenContent.image().getHistory().lastBarrier(), callbacks));
+                        () -> completeWrite(writtenContent.image(), callbacks));
             } catch (IOException e) {
                 loop.execute(() -> retryWrite(e, callbacks));
             }
-            callbacksAfterAttempt.forEach(loop::execute);
         });
     }
 
@@ -175,21 +190,30 @@ final class MetadataStore {
         flushIfAwaited();
     }
 
+    private boolean raisesLogStart(MetadataRecord record) {
+        if (!(record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state))
+                || state.minLogStartOffset() == 0) {
+            return false;
+        }
+        PartitionState previousState = getImage().findPartition(partitionId);
+        return previousState == null || state.minLogStartOffset() > previousState.minLogStartOffset();
+    }
+
     private void flushIfAwaited() {
-        if (!pendingCallbacks.isEmpty()
-                || !attemptCallbacks.isEmpty()
-                || getImage().getHistory().lastBarrier() > persistedBarrier) {
+        if (!pendingCallbacks.isEmpty() || getImage().getHistory().lastBarrier() > persistedBarrier) {
+            flushChanges();
+        } else if (expiryFlushAllowed && !writing && logStartIndex > persistedIndex) {
+            expiryFlushAllowed = false;
             flushChanges();
         }
     }
 
-    private void completeWrite(long barrier, List<Runnable> callbacks) {
+    private void completeWrite(MetadataImage writtenImage, List<Runnable> callbacks) {
         writing = false;
         failing = false;
-        if (barrier > persistedBarrier) {
-            persistedBarrier = barrier;
-            writeListener.run();
-        }
+        persistedBarrier = Math.max(persistedBarrier, writtenImage.getHistory().lastBarrier());
+        persistedIndex = writtenImage.getIndex();
+        writeListener.run();
         callbacks.forEach(Runnable::run);
         flushIfAwaited();
     }

@@ -129,4 +129,13 @@ public sealed interface BrokerMessage {
     @WireTag(560)
     @Since(4)
     record ReportWallClock(long timeMs) implements BrokerMessage {}
+
+    /**
+     * R11: sent when a component changes. Answered with {@code ImageDurable} until that reaches {@code awaitedIndex}.
+     *
+     * @param persistedIndex the index of the last image that the broker has synced
+     */
+    @WireTag(561)
+    @Since(4)
+    record ReportPersistence(long persistedIndex, long awaitedIndex) implements BrokerMessage {}
 }

@@ -100,6 +100,11 @@ public sealed interface ControllerMessage {
     @Since(2)
     record ElectionsExpected(BrokerIncarnation broker) implements ControllerMessage {}
 
+    /** R11: enough brokers have persisted the image at {@code imageIndex} for its log starts to take effect. */
+    @WireTag(561)
+    @Since(4)
+    record ImageDurable(long imageIndex) implements ControllerMessage {}
+
     /**
      * The encoded {@link RecordList} that leads from the image at {@code previousIndex} to that at {@code index}.
      *

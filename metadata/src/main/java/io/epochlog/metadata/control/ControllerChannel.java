@@ -86,8 +86,8 @@ public interface ControllerChannel {
     }
 
     /**
-     * Like {@link #awaitStableMetadata}, for a log start. An expiry has no barrier, so this also waits until the local copy of the
-     * current image is synced, or that write has failed: a full disk needs the expiry to free space.
+     * Like {@link #awaitStableMetadata}, for a log start. An expiry has no barrier, so this also waits until enough brokers have
+     * persisted the log starts of the current image.
      */
     default void awaitStableLogStarts(Runnable task) {
         awaitStableMetadata(task);

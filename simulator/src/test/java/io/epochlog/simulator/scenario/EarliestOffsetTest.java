@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leader A expires offsets 0 to 9, and no later leader serves them. */
 final class EarliestOffsetTest {
@@ -162,10 +161,51 @@ final class EarliestOffsetTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void expiryThatOnlyALostLeaderSyncedHoldsAfterAClusterRecovery() {
-        assertThat(Scenario.runSetUp(() -> listEarliestOffsetAfterRecovery(Set.of(A))))
+        assertThat(listEarliestOffsetAfterRecovery(Set.of(A)))
                 .isEqualTo("offset=10");
+    }
+
+    @Test
+    void noClientSeesAnExpiryThatOnlyAMinorityHasSynced() {
+        scenario.runForMs(RETENTION_MS - 500);
+        List.of(C, Scenario.D, 4).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 4_000));
+        scenario.waitUntil(() -> scenario.getState().minLogStartOffset() == 10);
+        scenario.runForMs(500);
+
+        assertThat(listEarliestOffset(A)).isEqualTo("offset=0");
+        assertThat(scenario.connectClient(A).fetchLogStartOffset(10)).isEqualTo("logStartOffset=0");
+        waitForExpiry();
+    }
+
+    @Test
+    void successorWaitsForAnExpiryThatOnlyAMinorityHasSynced() {
+        scenario.runForMs(RETENTION_MS - 500);
+        List.of(C, Scenario.D, 4).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 6_000));
+        scenario.waitUntil(() -> scenario.getState().minLogStartOffset() == 10);
+        scenario.getNode(A).kill();
+        scenario.runForMs(2_000);
+        assertThat(scenario.getLog(B).getLogStartOffset()).isZero();
+
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 10);
+        assertThat(listEarliestOffset(B)).isEqualTo("offset=10");
+    }
+
+    @Test
+    void recordsExpireWhileMostBrokersAreDown() {
+        List.of(C, Scenario.D, 4).forEach(brokerId -> scenario.getNode(brokerId).kill());
+
+        waitForExpiry();
+    }
+
+    @Test
+    void soleLiveBrokerExpiresNothingUntilASecondReturns() {
+        List.of(B, C, Scenario.D, 4).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.runForMs(2 * RETENTION_MS);
+        assertThat(scenario.getState().minLogStartOffset()).isZero();
+
+        scenario.cluster.startNode(B);
+        waitForExpiry();
     }
 
     private String listEarliestOffsetAfterRecovery(Set<Integer> lostBrokerIds) {
