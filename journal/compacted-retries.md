@@ -25,8 +25,15 @@ an idle producer left a header once others superseded it.
 
 Removed headers look like skipped sequences, after which a renumbered batch must fail. A pass cannot tell the two apart: after a crash or a repair it
 meets fillers above its cleaned offset. So the leader flags a real gap when it appends. At first it did so only in compacted topics, so a skipped batch was
-appended after its successors if compaction was turned on in between (`failsRenumberedBatchFromSkippedRange`). A gap that a release before 0.4.0 appended has
-no flag, and counts only among the last 16 batches. That matters only to a client that holds the skipped batch through the upgrade, the finalization and a pass.
+appended after its successors if compaction was turned on in between (`failsRenumberedBatchFromSkippedRange`).
+
+A gap that a release before 0.4.0 appended has no flag, and at first counted only among the last 16 batches.
+
+| Option | Outcome |
+|---|---|
+| The first pass sets the flag | Not built. A crash between two segments removes the predecessor before the successor has its flag. |
+| All missing sequences count as skipped | Refuses the first batch of each new epoch of every producer with constant timestamps. |
+| **That, only for producer IDs from before the finalization** | Chosen. It relies on a remaining successor being no older than the skipped batch, as the check without compaction does for the first one. |
 
 ## What stricter checks and more seeds found
 

@@ -389,6 +389,8 @@ final class ActiveController {
         batch.addBarrier();
         if (previousVersion < FeatureVersion.V4) {
             FirstOffsets.retireUnrecordedNames(batch);
+            batch.changeImage(new MetadataRecord.SetFirstFlaggedProducerId(
+                    batch.getState().getNextProducerId()));
         }
         if (previousVersion < FeatureVersion.V3) {
             Reassignments.recordOriginalReplicaCounts(batch);

@@ -212,7 +212,9 @@ final class BrokerSession {
 
     private void recordPersistence(BrokerMessage.ReportPersistence report) {
         controller.getExpiryDurability().putReport(this, report);
-        controller.getExpiryDurability().notifyWaitingBrokers(controller.getCommittedState().getImage());
+        controller
+                .getExpiryDurability()
+                .notifyWaitingBrokers(controller.getCommittedState().getImage());
     }
 
     private void handleFollowerReport(FollowerReport report) {

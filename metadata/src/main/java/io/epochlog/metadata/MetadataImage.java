@@ -29,7 +29,8 @@ public final class MetadataImage {
             ClusterSettings.DEFAULTS,
             FeatureVersion.V1,
             MetadataHistory.EMPTY,
-            new MetadataRecord.SetRetentionCheckpoint(0, false));
+            new MetadataRecord.SetRetentionCheckpoint(0, false),
+            0);
 
     private final long index;
     private final @Nullable UUID clusterId;
@@ -43,6 +44,7 @@ public final class MetadataImage {
     private final int featureVersion;
     private final MetadataHistory history;
     private final MetadataRecord.SetRetentionCheckpoint retentionCheckpoint;
+    private final long firstFlaggedProducerId;
 
     private MetadataImage(
             long index,
@@ -56,7 +58,8 @@ public final class MetadataImage {
             ClusterSettings clusterSettings,
             int featureVersion,
             MetadataHistory history,
-            MetadataRecord.SetRetentionCheckpoint retentionCheckpoint) {
+            MetadataRecord.SetRetentionCheckpoint retentionCheckpoint,
+            long firstFlaggedProducerId) {
         this.index = index;
         this.clusterId = clusterId;
         this.brokers = brokers;
@@ -69,6 +72,7 @@ public final class MetadataImage {
         this.featureVersion = featureVersion;
         this.history = history;
         this.retentionCheckpoint = retentionCheckpoint;
+        this.firstFlaggedProducerId = firstFlaggedProducerId;
     }
 
     public long getIndex() {
@@ -90,6 +94,11 @@ public final class MetadataImage {
 
     public MetadataRecord.SetRetentionCheckpoint getRetentionCheckpoint() {
         return retentionCheckpoint;
+    }
+
+    /** Returns the counter value from which on every sequence gap of a producer is flagged in the logs; 0 unless the cluster was upgraded. */
+    public long getFirstFlaggedProducerId() {
+        return firstFlaggedProducerId;
     }
 
     /** Returns 0 unless the metadata was recovered from the brokers. */
@@ -220,6 +229,7 @@ public final class MetadataImage {
         int newFeatureVersion = featureVersion;
         MetadataHistory newHistory = history;
         MetadataRecord.SetRetentionCheckpoint newCheckpoint = retentionCheckpoint;
+        long newFirstFlaggedProducerId = firstFlaggedProducerId;
         for (MetadataRecord record : records) {
             switch (record) {
                 case MetadataRecord.SetClusterId(UUID id) -> newClusterId = id;
@@ -231,6 +241,8 @@ public final class MetadataImage {
                 case MetadataRecord.SetBrokerQuorum(BrokerQuorum quorum) -> newHistory = newHistory.withQuorum(quorum);
                 case MetadataRecord.SetBarriers barriers -> newHistory = newHistory.withBarriers(barriers);
                 case MetadataRecord.SetRetentionCheckpoint checkpoint -> newCheckpoint = checkpoint;
+                case MetadataRecord.SetFirstFlaggedProducerId(long producerId) ->
+                    newFirstFlaggedProducerId = producerId;
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
                 case MetadataRecord.SetClusterSettings(ClusterSettings settings) -> {
                     newSettings = settings;
@@ -293,7 +305,8 @@ public final class MetadataImage {
                 newSettings,
                 newFeatureVersion,
                 newHistory,
-                newCheckpoint);
+                newCheckpoint,
+                newFirstFlaggedProducerId);
     }
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
@@ -313,6 +326,9 @@ public final class MetadataImage {
         }
         if (retentionCheckpoint.timeMs() > 0) {
             records.add(retentionCheckpoint);
+        }
+        if (firstFlaggedProducerId > 0) {
+            records.add(new MetadataRecord.SetFirstFlaggedProducerId(firstFlaggedProducerId));
         }
         history.addRecords(records);
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));

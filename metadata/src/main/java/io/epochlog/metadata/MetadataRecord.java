@@ -147,4 +147,9 @@ public sealed interface MetadataRecord {
     @WireTag(560)
     @Since(4)
     record SetRetentionCheckpoint(long timeMs, boolean inUse) implements MetadataRecord {}
+
+    /** P4: the controller's counter when the upgrade was finalized. No leader before 0.4.0 has served a producer ID from there on. */
+    @WireTag(603)
+    @Since(4)
+    record SetFirstFlaggedProducerId(long producerId) implements MetadataRecord {}
 }

@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.storage.GapEvidence;
 import io.epochlog.storage.TimestampEvidence;
 import org.jspecify.annotations.Nullable;
 
@@ -19,5 +20,9 @@ public interface AppendCallback {
 
     default TimestampEvidence getTimestampEvidence() {
         return TimestampEvidence.NONE;
+    }
+
+    default GapEvidence getGapEvidence() {
+        return GapEvidence.FLAGGED;
     }
 }

@@ -76,7 +76,11 @@ public interface PartitionLog {
      * not. Until the callback runs, the caller neither changes the buffer nor appends a batch of that producer.
      */
     void matchBatch(
-            ByteBuffer batch, int requestTimeoutMs, TimestampEvidence timestampEvidence, Consumer<BatchMatch> callback);
+            ByteBuffer batch,
+            int requestTimeoutMs,
+            TimestampEvidence timestampEvidence,
+            GapEvidence gapEvidence,
+            Consumer<BatchMatch> callback);
 
     /**
      * Copies whole, validated batches to the log end, and updates the producer state. Their base offsets continue the

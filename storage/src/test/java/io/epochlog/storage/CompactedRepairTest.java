@@ -88,8 +88,8 @@ final class CompactedRepairTest {
         ByteBuffer retry = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, records)
                 .buffer();
         assertThat(target.fixture()
-                        .<BatchMatch>awaitResult(
-                                callback -> target.getLog().matchBatch(retry, 0, TimestampEvidence.NONE, callback)))
+                        .<BatchMatch>awaitResult(callback -> target.getLog()
+                                .matchBatch(retry, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
                 .isEqualTo(new BatchMatch.Stored(16, 17));
     }
 

@@ -24,6 +24,7 @@ final class CompactedRetryTest {
     private final StoreFixture fixture = StoreFixture.startStore(1);
     private final KeyedLog log = new KeyedLog(fixture);
     private Compression compression = Compression.NONE;
+    private GapEvidence gapEvidence = GapEvidence.FLAGGED;
 
     @ParameterizedTest
     @EnumSource(CompressionType.class)
@@ -92,6 +93,21 @@ final class CompactedRetryTest {
         log.commitBatch(successor);
         commitSupersededBatches(7, 40);
         assertMatch(createBatch(1, 0, "new"), skipped ? CONFLICT : ABSENT);
+    }
+
+    /** A leader before 0.4.0 skipped sequence 5, and set no flag. */
+    @Test
+    void refusesRenumberedBatchAfterUnflaggedGap() {
+        gapEvidence = GapEvidence.NONE;
+        commitSupersededBatches(0, 5);
+        commitSupersededBatches(6, 40);
+        assertMatch(createBatch(1, 0, "5"), CONFLICT);
+
+        SimpleRecord newerRecord = new SimpleRecord(5_001, Utils.utf8("new"), Utils.utf8("1"));
+        assertMatch(
+                MemoryRecords.withIdempotentRecords(compression, 7, (short) 1, 0, newerRecord)
+                        .buffer(),
+                ABSENT);
     }
 
     @Test
@@ -178,9 +194,10 @@ final class CompactedRetryTest {
         assertThat(matchBatch(copy, batch)).as("match of a restarted copy").isEqualTo(expected);
     }
 
-    private static BatchMatch matchBatch(KeyedLog replica, ByteBuffer batch) {
+    private BatchMatch matchBatch(KeyedLog replica, ByteBuffer batch) {
         return replica.fixture()
-                .awaitResult(callback -> replica.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
+                .awaitResult(callback ->
+                        replica.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, gapEvidence, callback));
     }
 
     private ByteBuffer createBatch(int producerEpoch, int firstSequence, String... keys) {

@@ -125,12 +125,14 @@ final class CompactionTest {
             assertThat(replica.fixture().checkSequence(replica.getLog(), 7, 0, 40, 1))
                     .isEqualTo(new SequenceCheck.Next());
             assertThat(replica.fixture()
-                            .<BatchMatch>awaitResult(callback ->
-                                    replica.getLog().matchBatch(sent.get(24), 0, TimestampEvidence.NONE, callback)))
+                            .<BatchMatch>awaitResult(callback -> replica.getLog()
+                                    .matchBatch(
+                                            sent.get(24), 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
                     .isEqualTo(new BatchMatch.Stored(24, 25));
             assertThat(replica.fixture()
-                            .<BatchMatch>awaitResult(callback ->
-                                    replica.getLog().matchBatch(sent.get(23), 0, TimestampEvidence.NONE, callback)))
+                            .<BatchMatch>awaitResult(callback -> replica.getLog()
+                                    .matchBatch(
+                                            sent.get(23), 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
                     .isEqualTo(new BatchMatch.Conflict(false));
         }
     }
@@ -154,8 +156,8 @@ final class CompactionTest {
         ByteBuffer renumbered = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record)
                 .buffer();
         assertThat(copy.fixture()
-                        .<BatchMatch>awaitResult(
-                                callback -> copy.getLog().matchBatch(renumbered, 0, TimestampEvidence.NONE, callback)))
+                        .<BatchMatch>awaitResult(callback -> copy.getLog()
+                                .matchBatch(renumbered, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
                 .isEqualTo(new BatchMatch.Conflict(false));
     }
 

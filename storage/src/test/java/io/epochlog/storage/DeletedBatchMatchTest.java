@@ -283,7 +283,12 @@ class DeletedBatchMatchTest {
             deleteRecords();
         }
         LongFunction<BatchMatch> matches = timestampMs -> first.awaitResult(callback -> first.getLog()
-                .matchBatch(createBatch(0, 0, timestampMs, "a"), 0, TimestampEvidence.PRESUMED, callback));
+                .matchBatch(
+                        createBatch(0, 0, timestampMs, "a"),
+                        0,
+                        TimestampEvidence.PRESUMED,
+                        GapEvidence.FLAGGED,
+                        callback));
 
         assertThat(matches.apply(TIMESTAMP_MS)).isEqualTo(new BatchMatch.Stored(0, 1));
         assertThat(matches.apply(TIMESTAMP_MS + 1)).isEqualTo(new BatchMatch.Conflict(true));
@@ -409,7 +414,8 @@ class DeletedBatchMatchTest {
     }
 
     private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
+        return fixture.awaitResult(callback ->
+                fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback));
     }
 
     private static ByteBuffer createBatch(long producerId, int producerEpoch, long timestampMs, String value) {

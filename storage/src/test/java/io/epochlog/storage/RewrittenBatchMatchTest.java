@@ -61,7 +61,8 @@ final class RewrittenBatchMatchTest {
     }
 
     private BatchMatch matchBatch(ByteBuffer batch) {
-        return fixture.awaitResult(callback -> log.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
+        return fixture.awaitResult(
+                callback -> log.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback));
     }
 
     private static ByteBuffer createBatch(int producerEpoch, String... keys) {

@@ -32,7 +32,7 @@ class SegmentDropMatchTest {
         List<BatchMatch> matches = new ArrayList<>();
 
         fixture.disk.getAccessCounts().resetCounts();
-        fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, matches::add);
+        fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, matches::add);
         fixture.waitUntil(() -> fixture.disk.getAccessCounts().getReadCount() >= 20);
         fixture.node.stallLoops("segment-reader-", 500);
         fixture.getLog().advanceLogStart(45);
@@ -146,7 +146,8 @@ class SegmentDropMatchTest {
     }
 
     static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback -> fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, callback));
+        return fixture.awaitResult(callback ->
+                fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback));
     }
 
     static ByteBuffer createBatch(int producerEpoch, int sequence, long timestampMs, String value) {

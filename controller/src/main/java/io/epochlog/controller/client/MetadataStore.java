@@ -162,8 +162,7 @@ final class MetadataStore {
         diskLoop.execute(() -> {
             try {
                 file.writeContent(writtenContent, changes);
-                loop.execute(
-                        () -> completeWrite(writtenContent.image(), callbacks));
+                loop.execute(() -> completeWrite(writtenContent.image(), callbacks));
             } catch (IOException e) {
                 loop.execute(() -> retryWrite(e, callbacks));
             }

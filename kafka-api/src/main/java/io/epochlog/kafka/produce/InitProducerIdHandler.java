@@ -130,7 +130,9 @@ public final class InitProducerIdHandler {
 
     /** The new block replaces the rest of the current one. */
     private void allocateIfLow() {
-        if ((remainingIdCount == 0 || remainingIdCount < blockSize / 2) && !allocating) {
+        // P4: a producer with such an ID counts as one of a release before 0.4.0, and gets more refusals.
+        boolean predatesFinalization = nextProducerId < context.getImage().getFirstFlaggedProducerId();
+        if ((remainingIdCount == 0 || remainingIdCount < blockSize / 2 || predatesFinalization) && !allocating) {
             allocating = true;
             context.sendToController(new ControllerRequest.AllocateProducerIds(), 0, this::handleAllocation);
         }

@@ -20,6 +20,7 @@ import io.epochlog.replication.RecordSummary;
 import io.epochlog.replication.transaction.TransactionalBatch;
 import io.epochlog.runtime.StageSampler;
 import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.GapEvidence;
 import io.epochlog.storage.ProducerBatch;
 import io.epochlog.storage.TimestampEvidence;
 import io.epochlog.storage.TransactionBatches;
@@ -245,6 +246,13 @@ final class ProduceOperation implements ResponseFrame {
         @Override
         public TimestampEvidence getTimestampEvidence() {
             return exchange.getSession().getLibrary().getRetryTimestamps().getEvidence();
+        }
+
+        @Override
+        public GapEvidence getGapEvidence() {
+            return ProducerIdTags.removeTag(producerId) < context.getImage().getFirstFlaggedProducerId()
+                    ? GapEvidence.NONE
+                    : GapEvidence.FLAGGED;
         }
 
         @Override

@@ -29,6 +29,11 @@ final class ProducerIdTags {
         return tag == NO_TAG ? 0 : (1 + tag % HIGH_VALUE_COUNT) << HIGH_SHIFT | (tag / HIGH_VALUE_COUNT) << LOW_SHIFT;
     }
 
+    /** Returns the value of the controller's counter. */
+    static long removeTag(long producerId) {
+        return producerId & ~TAG_MASK;
+    }
+
     static int decodeTag(long producerId) {
         long highBits = (producerId >>> HIGH_SHIFT) & HIGH_VALUE_COUNT;
         return highBits == 0
@@ -38,7 +43,7 @@ final class ProducerIdTags {
 
     /** Returns {@link #NO_TAG} for an ID without a tag, and for one from below {@code firstProducerId}, whose tag is a hash. */
     static int decodeIndex(long producerId, long firstProducerId) {
-        return (producerId & ~TAG_MASK) < firstProducerId ? NO_TAG : decodeTag(producerId);
+        return removeTag(producerId) < firstProducerId ? NO_TAG : decodeTag(producerId);
     }
 
     /** Returns whether the ID is one of those from 2^62 on, which {@code quarantine restore} derives. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.LogCompaction;
 import io.epochlog.testkit.SimulatedDisk;
@@ -452,6 +453,25 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
 
         SimpleRecord skipped = new SimpleRecord(timestampMs, new byte[1], new byte[] {1});
         assertThat(produceBatch(createBatch(1, 0, skipped))).isEqualTo(FAIL);
+    }
+
+    /** The batches that compaction has removed can hide a gap that a leader before 0.4.0 did not flag. */
+    @ParameterizedTest(name = "predatesFinalization={0}")
+    @ValueSource(booleans = {false, true})
+    void treatsRemovedSequencesOfEarlierProducerAsSkipped(boolean predatesFinalization) {
+        raiseFeatureVersion(FeatureVersion.V4);
+        cluster.controller.commitRecords(
+                List.of(new MetadataRecord.SetFirstFlaggedProducerId(PRODUCER_ID + (predatesFinalization ? 1 : 0))));
+        for (int sequence = 0; sequence < 40; sequence++) {
+            assertThat(produceKeyedRecord(0, sequence)).isEqualTo("" + sequence);
+        }
+        LogCompaction compaction = getLog().getCompaction();
+        compaction.setState(compaction.getState().raisePoint(40));
+        cluster.simulation.runForMs(5_000);
+        assertThat(compaction.getState().isPassDue()).isFalse();
+
+        SimpleRecord renumbered = new SimpleRecord(timestampMs, new byte[1], new byte[] {99});
+        assertThat(produceBatch(createBatch(1, 0, renumbered))).isEqualTo(predatesFinalization ? FAIL : "40");
     }
 
     private String produceKeyedRecord(int epoch, int sequence) {

@@ -13,6 +13,8 @@ import io.epochlog.simulator.SimulatedCluster;
 import java.util.List;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,17 @@ final class DelayedFinalizationTest {
         producer.initProducer();
 
         assertThat(producer.sendValue(0, "charge").receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
+    }
+
+    @Test
+    void firstFlaggedProducerIdSeparatesEarlierProducersFromLaterOnes() {
+        long earlierId = requestProducerId(A);
+        finalizeUpgradeWithout(B);
+        scenario.runForMs(500);
+
+        assertThat(scenario.getImage().getFirstFlaggedProducerId())
+                .isGreaterThan(earlierId)
+                .isLessThanOrEqualTo(requestProducerId(A));
     }
 
     @Test
@@ -104,5 +117,12 @@ final class DelayedFinalizationTest {
                         .getImage()
                         .getFeatureVersion())
                 .isEqualTo(FeatureVersion.V3);
+    }
+
+    private long requestProducerId(int brokerId) {
+        InitProducerIdResponseData response = (InitProducerIdResponseData)
+                scenario.connectClient(brokerId).callApi(new InitProducerIdRequestData().setTransactionalId(null), 4);
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+        return response.producerId();
     }
 }

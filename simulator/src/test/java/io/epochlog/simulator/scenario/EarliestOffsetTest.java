@@ -162,8 +162,7 @@ final class EarliestOffsetTest {
 
     @Test
     void expiryThatOnlyALostLeaderSyncedHoldsAfterAClusterRecovery() {
-        assertThat(listEarliestOffsetAfterRecovery(Set.of(A)))
-                .isEqualTo("offset=10");
+        assertThat(listEarliestOffsetAfterRecovery(Set.of(A))).isEqualTo("offset=10");
     }
 
     @Test
@@ -200,7 +199,8 @@ final class EarliestOffsetTest {
 
     @Test
     void soleLiveBrokerExpiresNothingUntilASecondReturns() {
-        List.of(B, C, Scenario.D, 4).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        List.of(B, C, Scenario.D, 4)
+                .forEach(brokerId -> scenario.getNode(brokerId).kill());
         scenario.runForMs(2 * RETENTION_MS);
         assertThat(scenario.getState().minLogStartOffset()).isZero();
 

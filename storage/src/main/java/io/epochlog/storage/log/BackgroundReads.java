@@ -3,6 +3,7 @@ package io.epochlog.storage.log;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
+import io.epochlog.storage.GapEvidence;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.ReadPriority;
 import io.epochlog.storage.ReadResult;
@@ -121,6 +122,7 @@ final class BackgroundReads {
             ByteBuffer batch,
             int requestTimeoutMs,
             TimestampEvidence timestampEvidence,
+            GapEvidence gapEvidence,
             Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
@@ -133,6 +135,7 @@ final class BackgroundReads {
                             journal.getRepairs().canRepairEvidence(),
                             requestTimeoutMs,
                             timestampEvidence,
+                            gapEvidence,
                             batch,
                             callback)
                     .continueSearch();

@@ -7,6 +7,7 @@ import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.CachedRun;
 import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.GapEvidence;
 import io.epochlog.storage.LogAccess;
 import io.epochlog.storage.LogCompaction;
 import io.epochlog.storage.LogSnapshot;
@@ -157,8 +158,9 @@ public final class WalPartitionLog implements PartitionLog {
             ByteBuffer batch,
             int requestTimeoutMs,
             TimestampEvidence timestampEvidence,
+            GapEvidence gapEvidence,
             Consumer<BatchMatch> callback) {
-        reads.matchBatch(batch, requestTimeoutMs, timestampEvidence, callback);
+        reads.matchBatch(batch, requestTimeoutMs, timestampEvidence, gapEvidence, callback);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.epochlog.storage.producer;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.FillerBatches;
+import io.epochlog.storage.GapEvidence;
 import io.epochlog.storage.ProducerBatch;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
@@ -43,6 +44,7 @@ final class BatchMatcher {
     private final ProducerBatch latest;
     private final long minTimestampMs;
     private final TimestampEvidence timestampEvidence;
+    private final GapEvidence gapEvidence;
     private final long compactionPoint;
     private final RetryWindow retryWindow = new RetryWindow();
     private final BitSet equalRecords = new BitSet();
@@ -88,10 +90,12 @@ final class BatchMatcher {
             ByteBuffer batch,
             long minTimestampMs,
             TimestampEvidence timestampEvidence,
+            GapEvidence gapEvidence,
             ProducerBatch latest,
             long compactionPoint) {
         this.compactionPoint = compactionPoint;
         this.timestampEvidence = timestampEvidence;
+        this.gapEvidence = gapEvidence;
         this.minTimestampMs = minTimestampMs;
         this.batch = batch;
         this.latest = latest;
@@ -332,7 +336,9 @@ final class BatchMatcher {
         // A renumbered record keeps its timestamp, but not its batch or its index: librdkafka expires single records.
         if (BatchHeader.getOriginalMaxTimestampMs(storedBatch, 0) >= minTimestampMs) {
             boolean mayFollowRemovedBatch = stored.baseOffset() < compactionPoint && !retryWindow.includesPredecessor();
-            previousMayBeSuccessor = !mayFollowRemovedBatch || RetryEvidence.followsSequenceGap(storedBatch);
+            previousMayBeSuccessor = !mayFollowRemovedBatch
+                    || gapEvidence == GapEvidence.NONE
+                    || RetryEvidence.followsSequenceGap(storedBatch);
             // Only timestamps can exclude an original of a leader epoch of which compaction keeps nothing.
             ambiguous |= mayFollowRemovedBatch && retryWindow.isOldestLeaderEpochReached() && !originalPassed;
             ambiguous |= comparable

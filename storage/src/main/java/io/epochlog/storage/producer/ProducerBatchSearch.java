@@ -5,6 +5,7 @@ import io.epochlog.storage.BatchCopy;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.BatchMatch;
 import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.GapEvidence;
 import io.epochlog.storage.ProducerBatch;
 import io.epochlog.storage.RecordCursor;
 import io.epochlog.storage.RecordFormatException;
@@ -56,6 +57,7 @@ public final class ProducerBatchSearch {
     private final boolean canRepairEvidence;
     private final AnswerEvidence answerEvidence;
     private final TimestampEvidence timestampEvidence;
+    private final GapEvidence gapEvidence;
     private final ByteBuffer batch;
     private final long producerId;
     private final Consumer<BatchMatch> callback;
@@ -90,6 +92,7 @@ public final class ProducerBatchSearch {
             boolean canRepairEvidence,
             int requestTimeoutMs,
             TimestampEvidence timestampEvidence,
+            GapEvidence gapEvidence,
             ByteBuffer batch,
             Consumer<BatchMatch> callback) {
         this.producerLoss = producerLoss;
@@ -98,6 +101,7 @@ public final class ProducerBatchSearch {
         this.log = log;
         this.cache = cache;
         this.timestampEvidence = timestampEvidence;
+        this.gapEvidence = gapEvidence;
         this.reads = reads;
         this.batch = batch;
         long startOffset = log.getStoredLog().start().offset();
@@ -131,6 +135,7 @@ public final class ProducerBatchSearch {
                             batch,
                             minTimestampMs,
                             timestampEvidence,
+                            gapEvidence,
                             stored,
                             log.getCompaction().point());
                 }
