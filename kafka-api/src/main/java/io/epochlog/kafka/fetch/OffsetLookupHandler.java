@@ -182,11 +182,11 @@ public final class OffsetLookupHandler {
             Runnable answer = () -> onFound.accept(describeOffset(log, leader.getEarliestOffset()));
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
             long minOffset = state == null ? 0 : state.minLogStartOffset();
-            if (minOffset > log.getLogStartOffset()
+            if (minOffset > log.getHighWatermark()
                     && minOffset <= log.getLogEndOffset()
                     && context.getImage().getHistory().isStable()) {
                 // A new leader's high watermark, which limits its log start, can still be below the committed log
-                // start.
+                // start. That one is from an earlier epoch, and was durable before this leader began.
                 long offset = leader.getGaps().skipBackward(minOffset);
                 confirmLeadership(leader, onError, () -> onFound.accept(describeOffset(log, offset)));
             } else if (!leader.isLogStartCommitted() || minOffset > log.getLogStartOffset()) {
