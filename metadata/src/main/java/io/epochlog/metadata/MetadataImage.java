@@ -263,14 +263,9 @@ public final class MetadataImage {
                 case MetadataRecord.PutAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, true);
                 case MetadataRecord.RemoveAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, false);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
-                case MetadataRecord.PutTopic(UUID topicId, String name, TopicConfig config, int firstEpoch) -> {
-                    Topic existing = newTopics.get(topicId);
-                    TopicConfig sharedConfig = shareDefaults(config, newSettings);
-                    Topic topic = existing == null
-                            ? new Topic(topicId, name, sharedConfig, PartitionList.EMPTY, firstEpoch)
-                            : new Topic(topicId, name, sharedConfig, existing.partitions(), existing.firstEpoch());
-                    newTopics = newTopics.plus(topicId, topic);
-                    newTopicIds = newTopicIds.plus(name, topicId);
+                case MetadataRecord.PutTopic topic -> {
+                    newTopics = putTopic(newTopics, topic, newSettings);
+                    newTopicIds = newTopicIds.plus(topic.name(), topic.topicId());
                 }
                 case MetadataRecord.RemoveTopic(UUID topicId) -> {
                     Topic existing = newTopics.get(topicId);
@@ -338,6 +333,16 @@ public final class MetadataImage {
         // Retirements come last, so that an incomplete copy of these records never shows an existing topic as deleted
         // (R12).
         return new ImageRecordList(records, List.copyOf(topics.values()), deletedTopics.listRetirements());
+    }
+
+    private static PSortedMap<UUID, Topic> putTopic(
+            PSortedMap<UUID, Topic> oldTopics, MetadataRecord.PutTopic record, ClusterSettings defaults) {
+        Topic existing = oldTopics.get(record.topicId());
+        TopicConfig config = shareDefaults(record.config(), defaults);
+        Topic topic = existing == null
+                ? new Topic(record.topicId(), record.name(), config, PartitionList.EMPTY, record.firstEpoch())
+                : new Topic(record.topicId(), record.name(), config, existing.partitions(), existing.firstEpoch());
+        return oldTopics.plus(topic.id(), topic);
     }
 
     private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
