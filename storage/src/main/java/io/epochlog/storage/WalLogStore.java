@@ -25,6 +25,7 @@ import io.epochlog.storage.maintenance.DirectoryMonitor;
 import io.epochlog.storage.maintenance.LocalRepairSource;
 import io.epochlog.storage.maintenance.LostSegmentMonitor;
 import io.epochlog.storage.maintenance.MissingSegmentSearch;
+import io.epochlog.storage.maintenance.RepairScheduler;
 import io.epochlog.storage.maintenance.Scrubber;
 import io.epochlog.storage.recovery.IdentityFiles;
 import io.epochlog.storage.recovery.StartupVerifier;
@@ -54,6 +55,7 @@ public final class WalLogStore implements LogStore {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final StoreState state;
     private final WalWriter wal;
     private final Compactor compactor;
@@ -67,17 +69,20 @@ public final class WalLogStore implements LogStore {
             StoreContext context,
             DirectoryIdentity identity,
             StoreJournal journal,
+            RepairScheduler repairs,
             VerificationMarker.VerifiedTimes verifiedTimes)
             throws IOException {
         this.context = context;
         this.identity = identity;
         this.journal = journal;
+        this.repairs = repairs;
         state = journal.getState();
         wal = journal.getWal();
         verifier = new StartupVerifier(context, journal, verifiedTimes);
         directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
-        state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, log)));
-        compactor = new Compactor(context, journal, verifier, this::getOrCreateLog);
+        state.getLogs()
+                .forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, repairs, log)));
+        compactor = new Compactor(context, journal, repairs, verifier, this::getOrCreateLog);
         journal.setCompactionObserver(compactor::reviewLog);
         state.getLogs().forEach(compactor::reviewLog);
     }
@@ -110,8 +115,10 @@ public final class WalLogStore implements LogStore {
                 recovery.loader().getWalReader(),
                 recovery.loader().getWalEnd());
         StoreJournal journal = new StoreJournal(context, identity, recovery.loader(), proof);
-        recovery.damage().forEach(journal.getRepairs()::restoreMarks);
-        WalLogStore store = new WalLogStore(context, identity, journal, verifiedTimes);
+        RepairScheduler repairs = new RepairScheduler(context, journal);
+        journal.setDamageListener(repairs::recordDamage);
+        recovery.damage().forEach(repairs::restoreMarks);
+        WalLogStore store = new WalLogStore(context, identity, journal, repairs, verifiedTimes);
         Checkpointer checkpointer = journal.getCheckpointer();
         LOG.info(
                 "Opened the log store: logCount={}, proven={}, replayedBytes={}, durationMs={}",
@@ -135,19 +142,19 @@ public final class WalLogStore implements LogStore {
 
     /** R14: returns this store as a source for the repairs of other replicas. */
     public RepairSource getRepairSource() {
-        return new LocalRepairSource(context, journal);
+        return new LocalRepairSource(context, journal, repairs);
     }
 
     /** R14: starts the scrub and the repair of damage. Blocks; call it once, after {@link #open}. */
     public void startRepairs(RepairPeers peers, ScrubSettings settings, Metrics metrics) {
-        Scrubber scrubber = new Scrubber(context, journal, settings, metrics);
+        Scrubber scrubber = new Scrubber(context, journal, repairs, settings, metrics);
         scrubber.start();
         verifier.setFindingsSavedCondition(scrubber::isStateSaved);
-        journal.getRepairs().startRepairs(peers, scrubber::requestSave);
+        repairs.startRepairs(peers, scrubber::requestSave);
         metrics.registerGauge(
                 "storage_damaged_ranges",
                 "Damaged ranges and producer snapshots that are not repaired yet",
-                journal.getRepairs()::countDamagedRanges);
+                repairs::countDamagedRanges);
     }
 
     @Override
@@ -221,7 +228,7 @@ public final class WalLogStore implements LogStore {
     @Override
     public PartitionLog getOrCreateLog(PartitionId partitionId) {
         return logs.computeIfAbsent(
-                partitionId, id -> new WalPartitionLog(context, journal, state.getLogForUpdate(id)));
+                partitionId, id -> new WalPartitionLog(context, journal, repairs, state.getLogForUpdate(id)));
     }
 
     @Override
@@ -257,7 +264,7 @@ public final class WalLogStore implements LogStore {
         if (readsAllRecords) {
             verifier.requestFullCheck(log);
         }
-        verifier.awaitChecks(log, required, () -> journal.getRepairs().awaitRepair(log, sourceId, callback));
+        verifier.awaitChecks(log, required, () -> repairs.awaitRepair(log, sourceId, callback));
     }
 
     @Override
@@ -309,7 +316,7 @@ public final class WalLogStore implements LogStore {
         long backlogMs = stallTracker.measureStallMs(context.loop().getMonotonicMs(), backlogged, wal.getAppendCount());
         long writeStallMs = isDiskFull()
                 ? Math.min(getWalStallMs(), journal.getDiskSpace().getCheckDelayMs())
-                : Math.max(getWalStallMs(), journal.getRepairs().getReplacementStallMs());
+                : Math.max(getWalStallMs(), repairs.getReplacementStallMs());
         long readStallMs = Math.max(
                 directoryMonitor.getFailureDurationMs(),
                 context.disk().getReadStallMs() - PendingRead.STALL_TIMEOUT_MS);
@@ -320,7 +327,7 @@ public final class WalLogStore implements LogStore {
     public void startFileMonitors() {
         verifier.startDueChecks();
 
-        LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(context, journal);
+        LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(context, journal, repairs);
         context.loop().repeatEveryMs(DirectoryMonitor.CHECK_INTERVAL_MS, () -> {
             directoryMonitor.startCheck();
             segmentMonitor.startCheck();

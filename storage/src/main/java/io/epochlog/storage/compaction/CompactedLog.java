@@ -15,6 +15,7 @@ import io.epochlog.storage.RetryEvidence;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.maintenance.RepairScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LogCompaction} of {@code partitionLog}, whose content is {@code log}. Confined to the state thread. */
-public record CompactedLog(StoreContext context, StoreJournal journal, LogState log, PartitionLog partitionLog)
+public record CompactedLog(
+        StoreContext context, StoreJournal journal, RepairScheduler repairs, LogState log, PartitionLog partitionLog)
         implements LogCompaction {
     @Override
     public CompactionState getState() {
@@ -46,7 +48,7 @@ public record CompactedLog(StoreContext context, StoreJournal journal, LogState 
 
     @Override
     public void copyPrefix(int baseEpoch, long endOffset) {
-        journal.getRepairs().copyPrefix(log, baseEpoch, endOffset);
+        repairs.copyPrefix(log, baseEpoch, endOffset);
     }
 
     @Override

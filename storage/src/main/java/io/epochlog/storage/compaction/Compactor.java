@@ -6,6 +6,7 @@ import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreContext;
 import io.epochlog.storage.log.StoreJournal;
+import io.epochlog.storage.maintenance.RepairScheduler;
 import io.epochlog.storage.recovery.StartupVerifier;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +22,7 @@ public final class Compactor {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final StartupVerifier verifier;
     private final Function<PartitionId, PartitionLog> logLookup;
     private final SequencedSet<LogState> waitingLogs = new LinkedHashSet<>();
@@ -34,12 +36,14 @@ public final class Compactor {
     public Compactor(
             StoreContext context,
             StoreJournal journal,
+            RepairScheduler repairs,
             StartupVerifier verifier,
             Function<PartitionId, PartitionLog> logLookup) {
         this.verifier = verifier;
         this.logLookup = logLookup;
         this.context = context;
         this.journal = journal;
+        this.repairs = repairs;
     }
 
     /** Call at start-up, and after each change of the log's compaction state. */
@@ -78,7 +82,7 @@ public final class Compactor {
         if (journal.getDiskSpace().isDiskFull()
                 || !verifier.pollVerification(log)
                 || partitionLog.getStableOffset() < point
-                || journal.getRepairs().hasDamageBelow(log, point)) {
+                || repairs.hasDamageBelow(log, point)) {
             return false;
         }
         if (log.getStoredLog().getEndOffset() < point) {

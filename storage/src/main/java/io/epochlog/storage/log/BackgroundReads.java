@@ -10,6 +10,7 @@ import io.epochlog.storage.ReadResult;
 import io.epochlog.storage.RecordFormatException;
 import io.epochlog.storage.TimestampEvidence;
 import io.epochlog.storage.TimestampLookup;
+import io.epochlog.storage.maintenance.RepairScheduler;
 import io.epochlog.storage.producer.ProducerBatchSearch;
 import io.epochlog.storage.segment.StoredLog;
 import java.nio.ByteBuffer;
@@ -24,12 +25,14 @@ final class BackgroundReads {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final LogState log;
     private final PartitionId partitionId;
 
-    BackgroundReads(StoreContext context, StoreJournal journal, LogState log) {
+    BackgroundReads(StoreContext context, StoreJournal journal, RepairScheduler repairs, LogState log) {
         this.context = context;
         this.journal = journal;
+        this.repairs = repairs;
         this.log = log;
         partitionId = log.getPartitionId();
     }
@@ -68,7 +71,7 @@ final class BackgroundReads {
             context.loop().execute(() -> completion.accept(result));
             return;
         }
-        if (journal.getRepairs().isMarked(log, offset)) {
+        if (repairs.isMarked(log, offset)) {
             context.loop().execute(() -> completion.accept(ReadResult.Failure.DAMAGED));
             return;
         }
@@ -132,7 +135,7 @@ final class BackgroundReads {
                             journal.getCache(),
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
-                            journal.getRepairs().canRepairEvidence(),
+                            repairs.canRepairEvidence(),
                             requestTimeoutMs,
                             timestampEvidence,
                             gapEvidence,

@@ -7,6 +7,7 @@ import io.epochlog.storage.LogSnapshot;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.cache.CachedBatches;
 import io.epochlog.storage.file.DiskThreads;
+import io.epochlog.storage.maintenance.RepairScheduler;
 import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.ProducerBlocks;
 import io.epochlog.storage.producer.ProducerTracker;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class LogRewriter {
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final LogState log;
     private final PartitionId partitionId;
     private final ProducerTracker producers;
@@ -34,6 +36,7 @@ final class LogRewriter {
     LogRewriter(
             StoreContext context,
             StoreJournal journal,
+            RepairScheduler repairs,
             LogState log,
             ProducerTracker producers,
             DurabilityTracker durability) {
@@ -41,6 +44,7 @@ final class LogRewriter {
         this.durability = durability;
         this.context = context;
         this.journal = journal;
+        this.repairs = repairs;
         this.log = log;
         partitionId = log.getPartitionId();
     }
@@ -142,7 +146,7 @@ final class LogRewriter {
             discardUnverifiedSuffix(onApplied);
             return;
         }
-        LogPosition batch = journal.getRepairs().findDiscardedBatch(log);
+        LogPosition batch = repairs.findDiscardedBatch(log);
         if (batch == null) {
             context.loop().execute(onApplied);
         } else {

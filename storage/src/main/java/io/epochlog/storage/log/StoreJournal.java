@@ -13,7 +13,6 @@ import io.epochlog.storage.cache.TailCache;
 import io.epochlog.storage.maintenance.Checkpointer;
 import io.epochlog.storage.maintenance.DiskSpaceMonitor;
 import io.epochlog.storage.maintenance.LogReplacement;
-import io.epochlog.storage.maintenance.RepairScheduler;
 import io.epochlog.storage.producer.ProducerFiles;
 import io.epochlog.storage.producer.ProducerMerger;
 import io.epochlog.storage.producer.SnapshotExports;
@@ -27,6 +26,7 @@ import io.epochlog.storage.wal.WalWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,11 +46,11 @@ public final class StoreJournal {
     private final Checkpointer checkpointer;
     private final DiskSpaceMonitor diskSpace;
     private final QuarantineSpace quarantineSpace;
-    private final RepairScheduler repairs;
     private final ProducerFiles producerFiles;
     private final SnapshotExports exports;
     private final WalVerifier walVerifier;
     private @Nullable StorageListener listener;
+    private @Nullable BiConsumer<LogState, DamagedDataException> damageListener;
     private WalEntry.RecordMetadataIndex metadataEntry = new WalEntry.RecordMetadataIndex(0, null);
     private Consumer<LogState> compactionObserver = _ -> {};
 
@@ -61,7 +61,6 @@ public final class StoreJournal {
         cache = loader.getCache();
         diskSpace = new DiskSpaceMonitor(context, cache, loader.getWalEnd().address());
         quarantineSpace = new QuarantineSpace(context.disk(), diskSpace.getReserveBytes());
-        repairs = new RepairScheduler(context, this);
         producerFiles = new ProducerFiles(context, this, loader);
         walVerifier = new WalVerifier(context, this);
         exports = new SnapshotExports(context, this);
@@ -119,10 +118,6 @@ public final class StoreJournal {
         return exports;
     }
 
-    public RepairScheduler getRepairs() {
-        return repairs;
-    }
-
     /** Release 0.1.0 neither answers a repair request nor reads the resulting segments. */
     public boolean isRangeRepairEnabled() {
         return state.getFeatureVersion() >= FeatureVersion.V2;
@@ -130,6 +125,11 @@ public final class StoreJournal {
 
     public void setListener(StorageListener listener) {
         this.listener = listener;
+    }
+
+    /** Sets what receives the damage that is to be repaired in place. Call it before the store is used. */
+    public void setDamageListener(BiConsumer<LogState, DamagedDataException> listener) {
+        damageListener = listener;
     }
 
     /** The index reaches the WAL only with the next change, so that an idle broker writes nothing. */
@@ -209,7 +209,7 @@ public final class StoreJournal {
     /** R14: has the damage repaired in place. Without range repair, the log must be cut before the damage instead. */
     public void reportDamage(LogState log, DamagedDataException damage) {
         if (isRangeRepairEnabled()) {
-            repairs.recordDamage(log, damage);
+            Objects.requireNonNull(damageListener).accept(log, damage);
         } else {
             reportLostSuffix(log, String.valueOf(damage.getMessage()));
         }

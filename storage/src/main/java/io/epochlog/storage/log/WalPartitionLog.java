@@ -23,6 +23,7 @@ import io.epochlog.storage.WalLogStore;
 import io.epochlog.storage.cache.CachedBatches;
 import io.epochlog.storage.cache.Prefetch;
 import io.epochlog.storage.compaction.CompactedLog;
+import io.epochlog.storage.maintenance.RepairScheduler;
 import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.ProducerTracker;
 import io.epochlog.storage.producer.SnapshotDownload;
@@ -42,6 +43,7 @@ public final class WalPartitionLog implements PartitionLog {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final LogState log;
     private final PartitionId partitionId;
     private final ProducerTracker producers;
@@ -50,16 +52,17 @@ public final class WalPartitionLog implements PartitionLog {
     private final BackgroundReads reads;
     private final LogRewriter rewriter;
 
-    public WalPartitionLog(StoreContext context, StoreJournal journal, LogState log) {
+    public WalPartitionLog(StoreContext context, StoreJournal journal, RepairScheduler repairs, LogState log) {
         this.context = context;
         this.journal = journal;
+        this.repairs = repairs;
         this.log = log;
         partitionId = log.getPartitionId();
         transactions = new TransactionIndex(context, journal, log);
         producers = new ProducerTracker(context, journal.getState(), log, damage -> journal.reportDamage(log, damage));
         durability = new DurabilityTracker(journal.getWal(), log);
-        reads = new BackgroundReads(context, journal, log);
-        rewriter = new LogRewriter(context, journal, log, producers, durability);
+        reads = new BackgroundReads(context, journal, repairs, log);
+        rewriter = new LogRewriter(context, journal, repairs, log, producers, durability);
     }
 
     @Override
@@ -95,7 +98,7 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public LogCompaction getCompaction() {
-        return new CompactedLog(context, journal, log, this);
+        return new CompactedLog(context, journal, repairs, log, this);
     }
 
     @Override

@@ -25,7 +25,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what is intact of this store's logs, for its own repairs and those of other replicas. State thread only. */
-public record LocalRepairSource(StoreContext context, StoreJournal journal) implements RepairSource {
+public record LocalRepairSource(StoreContext context, StoreJournal journal, RepairScheduler repairs)
+        implements RepairSource {
     @Override
     public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
         LogState log = journal.getState().findLog(request.partitionId());
@@ -98,10 +99,9 @@ public record LocalRepairSource(StoreContext context, StoreJournal journal) impl
                 callback.accept(null);
                 return;
             }
-            journal.getRepairs().recordDamage(log, damage);
+            repairs.recordDamage(log, damage);
             OffsetRange range = damage.getRange();
-            SnapshotCopy lostCopy =
-                    journal.getRepairs().isPrefixUncorrectable(log) ? SnapshotCopy.UNCORRECTABLE : SnapshotCopy.LOST;
+            SnapshotCopy lostCopy = repairs.isPrefixUncorrectable(log) ? SnapshotCopy.UNCORRECTABLE : SnapshotCopy.LOST;
             // Batches from the log start on can still be repaired.
             callback.accept(range == null || range.endOffset() <= offset ? lostCopy : SnapshotCopy.UNAVAILABLE);
         });
@@ -130,7 +130,7 @@ public record LocalRepairSource(StoreContext context, StoreJournal journal) impl
                         callback.accept(null);
                         return;
                     }
-                    result.damage().forEach(damage -> journal.getRepairs().recordDamage(log, damage));
+                    result.damage().forEach(damage -> repairs.recordDamage(log, damage));
                     callback.accept(new RangeCopy(
                             true,
                             result.copy().examinedEndOffset(),

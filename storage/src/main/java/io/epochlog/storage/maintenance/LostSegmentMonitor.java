@@ -29,14 +29,16 @@ public final class LostSegmentMonitor {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final Deque<LogState> remainingLogs = new ArrayDeque<>();
 
     /** The logs that the running check has yet to visit. */
     private int pendingLogCount;
 
-    public LostSegmentMonitor(StoreContext context, StoreJournal journal) {
+    public LostSegmentMonitor(StoreContext context, StoreJournal journal, RepairScheduler repairs) {
         this.context = context;
         this.journal = journal;
+        this.repairs = repairs;
     }
 
     public void startCheck() {
@@ -65,8 +67,7 @@ public final class LostSegmentMonitor {
         long generation = log.getGeneration();
         StoredLog storedLog = log.getStoredLog();
         // An extent that no repair can restore must not mark the intact part of its segment again and again.
-        boolean checksExtents =
-                journal.isRangeRepairEnabled() && !journal.getRepairs().hasDamage(log);
+        boolean checksExtents = journal.isRangeRepairEnabled() && !repairs.hasDamage(log);
         context.readInBackground(
                 log.getPartitionId(),
                 ReadPriority.SCRUB,
@@ -90,7 +91,7 @@ public final class LostSegmentMonitor {
         for (DamagedDataException loss : losses) {
             OffsetRange range = loss.getRange();
             if (range != null
-                    && !journal.getRepairs().isMarked(log, range.startOffset())
+                    && !repairs.isMarked(log, range.startOffset())
                     && !journal.getState().isDamaged(log.getPartitionId())) {
                 // Whatever deleted these files has probably deleted those of other logs too.
                 pendingLogCount = journal.getState().getLogs().size();

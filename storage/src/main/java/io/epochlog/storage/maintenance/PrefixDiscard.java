@@ -9,13 +9,12 @@ import java.util.List;
 /** Atomically sets {@code state} and marks the batches below {@code endOffset} as missing, unless the log has left {@code generation}. */
 record PrefixDiscard(long generation, long endOffset, CompactionState state) {
     /** The caller ensures that no repair of {@code log} runs until {@code onApplied} does. */
-    void applyTo(StoreJournal journal, LogState log, Runnable onApplied) {
+    void applyTo(StoreJournal journal, RepairScheduler repairs, LogState log, Runnable onApplied) {
         OffsetRange offsets = new OffsetRange(0, endOffset);
         Runnable completion = () -> {
             if (generation == log.getGeneration()) {
                 journal.setCompaction(log, state);
-                journal.getRepairs()
-                        .restoreMarks(new ScrubState.DamageMarks(log.getPartitionId(), List.of(offsets), false));
+                repairs.restoreMarks(new ScrubState.DamageMarks(log.getPartitionId(), List.of(offsets), false));
             }
             onApplied.run();
         };

@@ -51,7 +51,7 @@ public final class RepairScheduler {
 
     /** Begins to repair. {@code listener} runs whenever the marks have changed. */
     public void startRepairs(RepairPeers peers, Runnable listener) {
-        context = new RepairContext(store, journal, new LocalRepairSource(store, journal), peers);
+        context = new RepairContext(store, journal, new LocalRepairSource(store, journal, this), peers);
         changeListener = listener;
         journal.getCheckpointer().setEvidenceRepairCondition(this::canRepairEvidence);
         scheduleReview(0);
@@ -334,7 +334,7 @@ public final class RepairScheduler {
         damage.discard = null;
         damage.repairing = discard != null;
         if (discard != null) {
-            discard.applyTo(journal, log, () -> endRepair(log, damage, true));
+            discard.applyTo(journal, this, log, () -> endRepair(log, damage, true));
             return;
         }
         if (damage.isLogIntact()) {

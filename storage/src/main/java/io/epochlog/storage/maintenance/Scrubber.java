@@ -40,6 +40,7 @@ public final class Scrubber {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final RepairScheduler repairs;
     private final ScrubSettings settings;
     private final ScrubStateFile file;
     private final Metrics.Counter scrubbedBytes;
@@ -56,19 +57,20 @@ public final class Scrubber {
     private double nextReadMs;
 
     /** Blocks to load the saved state. */
-    public Scrubber(StoreContext context, StoreJournal journal, ScrubSettings settings, Metrics metrics) {
+    public Scrubber(
+            StoreContext context,
+            StoreJournal journal,
+            RepairScheduler repairs,
+            ScrubSettings settings,
+            Metrics metrics) {
         this.context = context;
         this.journal = journal;
+        this.repairs = repairs;
         this.settings = settings;
         file = new ScrubStateFile(
                 context,
                 journal,
-                () -> new ScrubState(
-                        passStartMs,
-                        lastPassEndMs,
-                        passBytes,
-                        cursor,
-                        journal.getRepairs().listMarks()));
+                () -> new ScrubState(passStartMs, lastPassEndMs, passBytes, cursor, repairs.listMarks()));
         scrubbedBytes =
                 metrics.createCounter("storage_scrub_bytes_total", "Bytes of batches that the scrub has verified");
         passes = metrics.createCounter("storage_scrub_passes_total", "Completed scrub passes");
@@ -116,7 +118,7 @@ public final class Scrubber {
                     .forEach(remainingPartitionIds::add);
         }
         storeBytes = sumLogSizes();
-        state.damage().forEach(journal.getRepairs()::restoreMarks);
+        state.damage().forEach(repairs::restoreMarks);
     }
 
     private void runStep() {
