@@ -1,6 +1,5 @@
 package io.epochlog.storage;
 
-import io.epochlog.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** Synced data is missing, unreadable or fails its checksum. */
@@ -20,11 +19,11 @@ public final class DamagedDataException extends Exception {
         return range;
     }
 
-    /** Records the affected offsets, cut to {@code segment}, unless they are already known. Returns this exception. */
-    public DamagedDataException locateIn(Segment segment, long startOffset, long endOffset) {
+    /** Records the affected offsets, cut to {@code segmentRange}, unless they are already known. Returns this exception. */
+    public DamagedDataException locateIn(OffsetRange segmentRange, long startOffset, long endOffset) {
         if (range == null) {
             range = new OffsetRange(
-                    Math.max(startOffset, segment.baseOffset()), Math.min(endOffset, segment.endOffset()));
+                    Math.max(startOffset, segmentRange.startOffset()), Math.min(endOffset, segmentRange.endOffset()));
         }
         return this;
     }

@@ -8,7 +8,7 @@ import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.storage.compaction.Compactor;
-import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.file.DirectoryOpener;
 import io.epochlog.storage.file.DiskThreads;
 import io.epochlog.storage.log.AppendStallTracker;
 import io.epochlog.storage.log.LogState;
@@ -96,7 +96,7 @@ public final class WalLogStore implements LogStore {
     public static WalLogStore open(NodeRuntime runtime, StorageSettings settings) throws IOException {
         long startMs = runtime.loop().getMonotonicMs();
 
-        DirectoryIdentity identity = DataDirectory.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
+        DirectoryIdentity identity = DirectoryOpener.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
                 runtime.loop(),
@@ -269,7 +269,7 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public QuarantineDirectory getQuarantine() {
-        return new QuarantineDirectory(context);
+        return new LocalQuarantineDirectory(context);
     }
 
     @Override

@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileIo {
     public static final int FORMAT_VERSION = 1;
+    public static final String TEMPORARY_SUFFIX = ".tmp";
+
+    /** The value of a file time that is not known. */
+    public static final long UNKNOWN_TIME_MS = 0;
 
     private static final Logger LOG = LoggerFactory.getLogger(FileIo.class);
 
@@ -98,7 +102,7 @@ public final class FileIo {
 
     /** Replaces a file atomically and durably. */
     static void replaceFile(Disk disk, String path, ByteBuffer content) throws IOException {
-        String temporaryPath = path + DataDirectory.TEMPORARY_SUFFIX;
+        String temporaryPath = path + TEMPORARY_SUFFIX;
         try (DiskFile file = disk.open(temporaryPath)) {
             file.truncate(0);
             file.write(content, 0);

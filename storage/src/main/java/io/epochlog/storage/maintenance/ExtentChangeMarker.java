@@ -3,7 +3,7 @@ package io.epochlog.storage.maintenance;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.recovery.VerificationMarker;
+import io.epochlog.storage.file.FileIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;
@@ -32,7 +32,7 @@ public final class ExtentChangeMarker {
         try {
             return disk.getFileTimes(PATH).modificationTimeMs();
         } catch (IOException e) {
-            return VerificationMarker.UNKNOWN_TIME_MS;
+            return FileIo.UNKNOWN_TIME_MS;
         }
     }
 }

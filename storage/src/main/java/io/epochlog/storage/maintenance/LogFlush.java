@@ -94,7 +94,13 @@ final class LogFlush {
         partitionId = image.partitionId();
         log = image.storedLog();
         nextFileId = checkpointNumber << DataDirectory.FILE_COUNTER_BITS;
-        runWriter = new ProducerRunWriter(context, partitionId, policy.featureVersion(), () -> nextFileId++);
+        runWriter = new ProducerRunWriter(
+                context.disk(),
+                context.settings(),
+                context.metrics(),
+                partitionId,
+                policy.featureVersion(),
+                () -> nextFileId++);
     }
 
     Result writeFiles(

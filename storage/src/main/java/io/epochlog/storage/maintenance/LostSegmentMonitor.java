@@ -111,7 +111,7 @@ public final class LostSegmentMonitor {
             if (isLost(reader, partitionId, log, segment, checksExtents)) {
                 losses.add(
                         new DamagedDataException("path=" + segment.getPath(partitionId) + " or an extent was deleted")
-                                .locateIn(segment, segment.baseOffset(), segment.endOffset()));
+                                .locateIn(segment.getOffsetRange(), segment.baseOffset(), segment.endOffset()));
             }
         }
         try {

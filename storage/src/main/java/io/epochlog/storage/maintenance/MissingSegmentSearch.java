@@ -55,7 +55,7 @@ public record MissingSegmentSearch(
                         missingSegments.forEach(segment -> damageHandler.accept(
                                 log,
                                 new DamagedDataException("path=" + segment.getPath(partitionId) + " is missing")
-                                        .locateIn(segment, 0, Long.MAX_VALUE)));
+                                        .locateIn(segment.getOffsetRange(), 0, Long.MAX_VALUE)));
                     }
                     checkNextLog();
                 },

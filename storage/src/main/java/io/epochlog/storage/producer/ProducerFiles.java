@@ -63,7 +63,12 @@ public final class ProducerFiles {
 
     ProducerRunWriter createWriter(PartitionId partitionId) {
         return new ProducerRunWriter(
-                context, partitionId, journal.getState().getFeatureVersion(), this::allocateFileId);
+                context.disk(),
+                context.settings(),
+                context.metrics(),
+                partitionId,
+                journal.getState().getFeatureVersion(),
+                this::allocateFileId);
     }
 
     /**

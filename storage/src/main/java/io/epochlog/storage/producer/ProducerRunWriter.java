@@ -6,8 +6,9 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.StorageSettings;
 import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.log.StoreContext;
+import io.epochlog.storage.log.StorageMetrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,12 +30,18 @@ public final class ProducerRunWriter {
     private final Metrics.Counter writtenEntries;
     private final List<String> createdPaths = new ArrayList<>();
 
-    public ProducerRunWriter(StoreContext context, PartitionId partitionId, int featureVersion, LongSupplier fileIds) {
+    public ProducerRunWriter(
+            Disk disk,
+            StorageSettings settings,
+            StorageMetrics metrics,
+            PartitionId partitionId,
+            int featureVersion,
+            LongSupplier fileIds) {
         this.partitionId = partitionId;
         this.fileIds = fileIds;
-        disk = context.disk();
-        policy = new ProducerRunPolicy(context.settings(), featureVersion);
-        writtenEntries = context.metrics().writtenProducerEntries;
+        this.disk = disk;
+        policy = new ProducerRunPolicy(settings, featureVersion);
+        writtenEntries = metrics.writtenProducerEntries;
     }
 
     public ProducerRunPolicy getPolicy() {

@@ -51,7 +51,7 @@ final class CopyMarker {
             disk.delete(path);
         }
         if (listMarkers(disk).isEmpty()) {
-            String temporaryPath = DataDirectory.WAL + "/created" + DataDirectory.TEMPORARY_SUFFIX;
+            String temporaryPath = DataDirectory.WAL + "/created" + FileIo.TEMPORARY_SUFFIX;
             disk.open(temporaryPath).close();
             disk.rename(temporaryPath, PATH_PREFIX + disk.getCreationTimeMs(temporaryPath));
             FileIo.syncDirectory(disk, DataDirectory.WAL);

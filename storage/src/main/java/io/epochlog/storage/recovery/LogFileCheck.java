@@ -204,7 +204,7 @@ final class LogFileCheck {
                     log,
                     new DamagedDataException("path=" + segment.getPath(partitionId) + " follows findingCount="
                                     + findingCount + " damaged ranges")
-                            .locateIn(segment, offset, Long.MAX_VALUE)));
+                            .locateIn(segment.getOffsetRange(), offset, Long.MAX_VALUE)));
             verifyChunks(endOffset);
             return;
         }

@@ -59,7 +59,7 @@ public final class StoreRecovery {
             FileIo.deleteUnlessDamaged(disk, path);
         }
         for (String name : disk.listDirectory(DataDirectory.WAL)) {
-            if (name.endsWith(DataDirectory.TEMPORARY_SUFFIX)) {
+            if (name.endsWith(FileIo.TEMPORARY_SUFFIX)) {
                 disk.delete(DataDirectory.WAL + "/" + name);
             }
         }

@@ -16,8 +16,6 @@ import org.slf4j.LoggerFactory;
  * checkpoint replaces the manifest. It is in the WAL directory, where earlier releases ignore it. Every method blocks.
  */
 public final class VerificationMarker {
-    public static final long UNKNOWN_TIME_MS = 0;
-
     private static final Logger LOG = LoggerFactory.getLogger(VerificationMarker.class);
     private static final String PATH_PREFIX = DataDirectory.WAL + "/unverified-";
 
@@ -41,14 +39,15 @@ public final class VerificationMarker {
         }
         List<String> walNames = disk.listDirectory(DataDirectory.WAL);
         // A copy that preserves no times has also renewed the manifest's.
-        timeMs = CopyMarker.listOverwrittenMarkers(disk, walNames).isEmpty() ? timeMs : UNKNOWN_TIME_MS;
+        timeMs = CopyMarker.listOverwrittenMarkers(disk, walNames).isEmpty() ? timeMs : FileIo.UNKNOWN_TIME_MS;
         for (String path : selectMarkers(walNames)) {
             timeMs = Math.min(timeMs, Long.parseLong(path.substring(PATH_PREFIX.length())));
         }
         // A process that did not complete its checks can have changed extents after the restore.
-        long extentTimeMs = timeMs != UNKNOWN_TIME_MS && selectMarkers(walNames).isEmpty()
-                ? Math.max(timeMs, ExtentChangeMarker.readTimeMs(disk))
-                : timeMs;
+        long extentTimeMs =
+                timeMs != FileIo.UNKNOWN_TIME_MS && selectMarkers(walNames).isEmpty()
+                        ? Math.max(timeMs, ExtentChangeMarker.readTimeMs(disk))
+                        : timeMs;
         try {
             disk.open(PATH_PREFIX + timeMs).close();
             FileIo.syncDirectory(disk, DataDirectory.WAL);

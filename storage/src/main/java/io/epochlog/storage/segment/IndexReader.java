@@ -49,7 +49,7 @@ public final class IndexReader {
         if (segment.isMissing()) {
             throw new DamagedDataException("the range from baseOffset=" + segment.baseOffset() + " to endOffset="
                             + segment.endOffset() + " is marked as missing")
-                    .locateIn(segment, 0, Long.MAX_VALUE);
+                    .locateIn(segment.getOffsetRange(), 0, Long.MAX_VALUE);
         }
         List<IndexPage> pages = listAllPages(partitionId, segment);
         return pages.subList(
@@ -128,7 +128,7 @@ public final class IndexReader {
             cachedEntries.evictFile(segment.getIndexPath(partitionId));
             throw new DamagedDataException("the chunk at position=" + chunk.position() + " of path="
                             + segment.getPath(partitionId) + " and its index entry fail their checksums")
-                    .locateIn(segment, chunk.baseOffset(), chunk.endOffset());
+                    .locateIn(segment.getOffsetRange(), chunk.baseOffset(), chunk.endOffset());
         }
     }
 
@@ -195,7 +195,10 @@ public final class IndexReader {
                 || !coversOffsets(segment, page, entries)) {
             throw new DamagedDataException("path=" + segment.getPath(partitionId) + " has other chunks from position="
                             + page.start().chunkPosition() + " than were synced")
-                    .locateIn(segment, page.start().offset(), page.end().offset());
+                    .locateIn(
+                            segment.getOffsetRange(),
+                            page.start().offset(),
+                            page.end().offset());
         }
         return entries;
     }
@@ -227,7 +230,8 @@ public final class IndexReader {
         try {
             entries.addAll(chunkReader.scanEntries(partitionId, segment, position, offset, page.end()));
         } catch (DamagedDataException e) {
-            throw e.locateIn(segment, page.start().offset(), page.end().offset());
+            throw e.locateIn(
+                    segment.getOffsetRange(), page.start().offset(), page.end().offset());
         }
         return entries;
     }

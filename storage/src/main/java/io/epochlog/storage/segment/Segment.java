@@ -2,6 +2,7 @@ package io.epochlog.storage.segment;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Since;
+import io.epochlog.storage.OffsetRange;
 import io.epochlog.storage.file.DataDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -197,5 +198,9 @@ public record Segment(
         return details == null
                 ? DataDirectory.getLogFilePath(partitionId, fileId, extension)
                 : DataDirectory.getPartitionFilePath(partitionId, fileId, extension);
+    }
+
+    public OffsetRange getOffsetRange() {
+        return new OffsetRange(baseOffset, endOffset);
     }
 }

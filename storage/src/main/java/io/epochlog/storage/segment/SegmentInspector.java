@@ -8,7 +8,6 @@ import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.EpochEntry;
 import io.epochlog.storage.OffsetRange;
 import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.recovery.VerificationMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -43,7 +42,7 @@ public record SegmentInspector(
         if (firstDamage != null) {
             throw new DamagedDataException(String.valueOf(firstDamage.getMessage()))
                     .locateIn(
-                            segment,
+                            segment.getOffsetRange(),
                             chunks.getFirst().baseOffset(),
                             isFileShorterThan(chunks.getFirst().getEndPosition()) ? segment.endOffset() : endOffset);
         }
@@ -106,7 +105,7 @@ public record SegmentInspector(
         }
         return times.changeTimeMs() > manifestTimeMs
                 && !(last
-                        && manifestTimeMs != VerificationMarker.UNKNOWN_TIME_MS
+                        && manifestTimeMs != FileIo.UNKNOWN_TIME_MS
                         && times.changeTimeMs() == times.modificationTimeMs()
                         && hasChunkAfterEnd(path));
     }

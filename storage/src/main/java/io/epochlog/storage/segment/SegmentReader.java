@@ -70,7 +70,7 @@ public final class SegmentReader {
         try {
             return readSegment(partitionId, log, segment, offset, endOffset, maxBytes);
         } catch (DamagedDataException e) {
-            throw e.locateIn(segment, offset, offset + 1);
+            throw e.locateIn(segment.getOffsetRange(), offset, offset + 1);
         }
     }
 
@@ -153,7 +153,7 @@ public final class SegmentReader {
         try {
             return chunkReader.readChunk(partitionId, segment, chunk);
         } catch (DamagedDataException e) {
-            throw e.locateIn(segment, chunk.baseOffset(), chunk.endOffset());
+            throw e.locateIn(segment.getOffsetRange(), chunk.baseOffset(), chunk.endOffset());
         }
     }
 
@@ -164,7 +164,7 @@ public final class SegmentReader {
             extentReader.readVerified(List.of(reference), batch::put);
         } catch (DamagedDataException e) {
             throw e.locateIn(
-                    segment,
+                    segment.getOffsetRange(),
                     BatchHeader.getBaseOffset(reference.header(), 0),
                     BatchHeader.getEndOffset(reference.header(), 0));
         }

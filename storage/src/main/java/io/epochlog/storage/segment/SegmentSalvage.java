@@ -248,7 +248,7 @@ public final class SegmentSalvage {
         } catch (DamagedDataException e) {
             if (evidence == BatchCopy.Evidence.VERIFIED) {
                 damage.add(e.locateIn(
-                        segment,
+                        segment.getOffsetRange(),
                         BatchHeader.getBaseOffset(reference.header(), 0),
                         BatchHeader.getEndOffset(reference.header(), 0)));
             }

@@ -281,7 +281,7 @@ public final class WalFileSet {
      * last block, because large frames amortize that commit. Runs on any thread.
      */
     private WalFile createFile(WalFile file, boolean sparse, ContentWriter contentWriter) throws IOException {
-        String temporaryPath = file.getPath() + DataDirectory.TEMPORARY_SUFFIX;
+        String temporaryPath = file.getPath() + FileIo.TEMPORARY_SUFFIX;
         try {
             try (DiskFile handle = disk.openDirect(temporaryPath)) {
                 handle.write(encodeHeader(file, disk.allocateAligned(Disk.BLOCK_SIZE)), 0);
