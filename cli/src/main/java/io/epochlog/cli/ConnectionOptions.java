@@ -35,6 +35,9 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster as a Kafka client. */
 public final class ConnectionOptions {
+    /** What a decoder puts in the place of invalid bytes. */
+    static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private static final String BOOTSTRAP_SERVERS_KEY = "bootstrap.servers";
     private static final String DEFAULT_BOOTSTRAP_SERVERS = "127.0.0.1:9092";
     private static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
@@ -228,7 +231,7 @@ public final class ConnectionOptions {
         properties.forEach(
                 (key, value) -> settings.put(key.toString(), value.toString().strip()));
         settings.forEach((key, value) -> {
-            if (value.indexOf(Main.REPLACEMENT_CHARACTER) >= 0) {
+            if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
                 throw new CommandException("the value of " + key + " in " + file + " is not in UTF-8");
             }
         });

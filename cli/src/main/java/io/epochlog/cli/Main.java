@@ -5,9 +5,6 @@ import picocli.CommandLine;
 
 /** The entry point of bin/epochlog. */
 public final class Main {
-    /** What a decoder puts in the place of invalid bytes. */
-    static final int REPLACEMENT_CHARACTER = 0xFFFD;
-
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -19,7 +16,7 @@ public final class Main {
 
     private static int executeCommand(String[] arguments) {
         for (String argument : arguments) {
-            if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            if (argument.indexOf(ConnectionOptions.REPLACEMENT_CHARACTER) >= 0) {
                 System.err.println("error: the argument '" + argument + "' cannot be decoded as UTF-8");
                 return CommandLine.ExitCode.USAGE;
             }

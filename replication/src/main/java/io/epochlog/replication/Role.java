@@ -4,7 +4,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 
 /** What a replica does during one leader epoch. A new epoch always gets a new role (R1). */
-sealed interface Role permits Leader, Follower, RecoveryCandidate, LineageTruncation, DeferredLeader {
+interface Role {
     int getEpoch();
 
     /** Applies a change within the epoch. */
