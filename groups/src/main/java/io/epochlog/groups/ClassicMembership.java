@@ -21,15 +21,15 @@ final class ClassicMembership {
     /** Members are recounted once the estimate has grown by this fraction, so that a join takes constant amortized time. */
     private static final int RECOUNT_DIVISOR = 8;
 
-    private final Shard shard;
+    private final GroupHost host;
     private long countedBytes;
     private long uncountedBytes;
     private long maxIdentityBytes;
     private long reservedRecordBytes;
     private int loadedGenerationId = -1;
 
-    ClassicMembership(Shard shard) {
-        this.shard = shard;
+    ClassicMembership(GroupHost host) {
+        this.host = host;
     }
 
     /** A migration from KIP-848 writes the record and starts a rebalance. This adds a departed member to such a record. */
@@ -57,7 +57,7 @@ final class ClassicMembership {
                 && classicGroup.isInState(ClassicGroupState.PREPARING_REBALANCE)
                 && generationId >= 0
                 && generationId < classicGroup.generationId()) {
-            GroupMetadataValue value = shard.getLiveRecords().findClassicGroup(classicGroup.groupId());
+            GroupMetadataValue value = host.getLiveRecords().findClassicGroup(classicGroup.groupId());
             if (value != null
                     && value.generation() == classicGroup.generationId()
                     && !value.members().isEmpty()
@@ -69,13 +69,13 @@ final class ClassicMembership {
     }
 
     void recordDepartures(ClassicGroup group) {
-        LiveRecords.Entry entry = shard.getLiveRecords().findClassicEntry(group.groupId());
+        LiveRecords.Entry entry = host.getLiveRecords().findClassicEntry(group.groupId());
         if (entry != null) {
             for (MemberMetadata member :
                     ((GroupMetadataValue) entry.getRecord().value().message()).members()) {
                 if (member.sessionTimeout() != DEPARTED_SESSION_TIMEOUT_MS && !group.hasMember(member.memberId())) {
                     member.setSessionTimeout(DEPARTED_SESSION_TIMEOUT_MS);
-                    shard.getWriter().rewriteEntry(entry);
+                    host.getWriter().rewriteEntry(entry);
                 }
             }
         }

@@ -106,7 +106,7 @@ final class GroupAdminApi {
                                             && machine.findGroup() instanceof ConsumerGroup upgraded
                                     ? describeUpgradedGroup(upgraded)
                                     : machine.getStateMachine()
-                                            .describeGroups(context, List.of(groupId), Shard.LATEST_STATE)
+                                            .describeGroups(context, List.of(groupId), GroupMachine.LATEST_STATE)
                                             .getFirst());
                     // KAFKA-21648: during a rebalance, members may already have released their last assignments.
                     if (!group.groupState().equals(ClassicGroupState.STABLE.toString())) {
@@ -131,7 +131,7 @@ final class GroupAdminApi {
                     ConsumerGroupDescribeResponseData.DescribedGroup group = shard.callGroup(
                             groupId,
                             machine -> machine.getStateMachine()
-                                    .consumerGroupDescribe(List.of(groupId), Shard.LATEST_STATE)
+                                    .consumerGroupDescribe(List.of(groupId), GroupMachine.LATEST_STATE)
                                     .getFirst());
                     return group.setErrorMessage(ConsumerGroupApi.limitLength(group.errorMessage()));
                 }),

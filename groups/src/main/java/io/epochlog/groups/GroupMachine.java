@@ -21,10 +21,14 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
 /** One group, in a Kafka state machine and with timers of its own. Confined to the group thread. */
 final class GroupMachine {
+    /** The offset argument with which Kafka's read methods return the latest state. */
+    static final long LATEST_STATE = SnapshotRegistry.LATEST_EPOCH;
+
     /** The maps of an empty Kafka shard. */
     private static final int MACHINE_BYTES = 6_000;
     /** The group's and the shard's indexes by topic name. */
@@ -34,8 +38,8 @@ final class GroupMachine {
     private static final long RECENT_UPGRADE_INTERVAL_MS = 120_000;
 
     private final String groupId;
-    private final GroupThread thread;
-    private final Shard shard;
+    private final GroupContext context;
+    private final GroupHost host;
     private final ShardScheduler scheduler;
     private final GroupCoordinatorShard stateMachine;
     private final GroupMetadataManager manager;
@@ -50,16 +54,16 @@ final class GroupMachine {
     private boolean handlingTimeout;
 
     /** {@code taskRunner} runs the work that no request starts. */
-    GroupMachine(String groupId, GroupThread thread, Shard shard, BiConsumer<GroupMachine, Runnable> taskRunner) {
+    GroupMachine(String groupId, GroupContext context, GroupHost host, BiConsumer<GroupMachine, Runnable> taskRunner) {
         this.groupId = groupId;
-        this.thread = thread;
-        this.shard = shard;
-        acknowledgements = new AssignmentAcknowledgements(this, thread.getLoop());
-        classicMembership = new ClassicMembership(shard);
+        this.context = context;
+        this.host = host;
+        acknowledgements = new AssignmentAcknowledgements(this, context.getLoop());
+        classicMembership = new ClassicMembership(host);
         membershipLog = new MembershipLog(groupId);
         scheduler = new ShardScheduler(
-                thread.getLoop(),
-                thread.getSessionClock(),
+                context.getLoop(),
+                context.getSessionClock(),
                 timeout -> taskRunner.accept(this, () -> {
                     handlingTimeout = true;
                     applyResult(timeout.generateRecords());
@@ -67,23 +71,23 @@ final class GroupMachine {
                     logMembership();
                     handlingTimeout = false;
                 }));
-        silentMembers = new SilentMembers(this, shard, scheduler);
-        stateMachine = thread.getFactory().createShard(scheduler);
+        silentMembers = new SilentMembers(this, host, scheduler);
+        stateMachine = context.getFactory().createShard(scheduler);
         manager = KafkaInternals.getGroupManager(stateMachine);
-        regexes = new RegexSubscriptions(this, thread, task -> taskRunner.accept(this, task));
-        heartbeatIntervals = new HeartbeatIntervals(thread.getSettings().consumerHeartbeatIntervalMs());
+        regexes = new RegexSubscriptions(this, context, task -> taskRunner.accept(this, task));
+        heartbeatIntervals = new HeartbeatIntervals(context.getSettings().consumerHeartbeatIntervalMs());
     }
 
     /** Replays the group's live records and starts a new session timeout for every member. */
     void start() {
-        for (LiveRecords.Entry entry : shard.getLiveRecords().listEntries(groupId)) {
+        for (LiveRecords.Entry entry : host.getLiveRecords().listEntries(groupId)) {
             // A timestamp of another broker's clock would suspend assignments if that clock was ahead.
             if (entry.getRecord().value().message() instanceof ConsumerGroupTargetAssignmentMetadataValue value) {
                 value.setAssignmentTimestamp(0);
             }
             replayRecord(entry.getRecord());
         }
-        if (findGroup() == null && shard.getOffsets().getGroupIds().contains(groupId)) {
+        if (findGroup() == null && host.getOffsets().getGroupIds().contains(groupId)) {
             manager.replay(
                     new GroupMetadataKey().setGroup(groupId),
                     new GroupMetadataValue().setProtocol(null).setLeader(null));
@@ -101,7 +105,7 @@ final class GroupMachine {
                     .forEach((memberId, member) -> member.classicProtocolSessionTimeout()
                             .ifPresent(timeoutMs -> scheduler.restartTimer(
                                     GroupMetadataManager.groupSessionTimeoutKey(groupId, memberId), timeoutMs)));
-            silentMembers.resumeTimeouts(thread.getSettings().consumerSessionTimeoutMs());
+            silentMembers.resumeTimeouts(context.getSettings().consumerSessionTimeoutMs());
         } else if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordLoad(group);
             new ClassicOwnership(this, group).checkPartitionCounts();
@@ -127,14 +131,14 @@ final class GroupMachine {
                         replayRecord(record);
                     }
                     ClassicMembership.markPendingRebalance(findGroup(), record);
-                    heartbeatIntervals.observeRecord(record, thread.getLoop().getMonotonicMs());
+                    heartbeatIntervals.observeRecord(record, context.getLoop().getMonotonicMs());
                     regexes.observeRecord(record);
                     if (record.value() == null && record.key() instanceof ConsumerGroupMemberMetadataKey key) {
                         handleConsumerMemberRemoval(key.memberId());
                     }
                     membershipLog.observeRecord(record, handlingTimeout);
                 }
-                shard.getWriter().addRecords(result.records());
+                host.getWriter().addRecords(result.records());
             } catch (ApiException exception) {
                 throw new IllegalStateException("Cannot apply the records of a group operation", exception);
             }
@@ -193,12 +197,12 @@ final class GroupMachine {
     }
 
     void recordUpgrade() {
-        recentUpgradeEndMs = thread.getLoop().getMonotonicMs() + RECENT_UPGRADE_INTERVAL_MS;
+        recentUpgradeEndMs = context.getLoop().getMonotonicMs() + RECENT_UPGRADE_INTERVAL_MS;
     }
 
     /** Returns whether a running admin call may have seen this group before its migration to KIP-848. */
     boolean isRecentlyUpgraded() {
-        return thread.getLoop().getMonotonicMs() < recentUpgradeEndMs;
+        return context.getLoop().getMonotonicMs() < recentUpgradeEndMs;
     }
 
     /** Must follow every operation that can remove a member of a classic group. */
@@ -215,11 +219,11 @@ final class GroupMachine {
     /** Throws GROUP_MAX_SIZE_REACHED unless the group may exist and its members may take {@code addedBytes} more. */
     void checkAdmission(long addedBytes) {
         if (findGroup() == null) {
-            shard.getOffsetMemory().checkGroupCreation(groupId, Errors.GROUP_MAX_SIZE_REACHED);
+            host.getOffsetMemory().checkGroupCreation(groupId, Errors.GROUP_MAX_SIZE_REACHED);
         }
-        MemberMemory memory = thread.getMemberMemory();
+        MemberMemory memory = context.getMemberMemory();
         if (!memory.canAdmit(addedBytes, isIdle())) {
-            throw thread.recordRefusal(
+            throw context.recordRefusal(
                     Errors.GROUP_MAX_SIZE_REACHED,
                     memory.describeUsage()
                             + "; a group's first member is admitted up to 1/2 of it, and others up to 2/3");
@@ -251,12 +255,12 @@ final class GroupMachine {
     }
 
     TopicCatalog getTopics() {
-        return thread.getTopics();
+        return context.getTopics();
     }
 
     @Nullable
     Group findGroup() {
-        return manager.maybeGroup(groupId, Shard.LATEST_STATE);
+        return manager.maybeGroup(groupId, LATEST_STATE);
     }
 
     @Nullable
@@ -275,7 +279,7 @@ final class GroupMachine {
 
     int getHeartbeatIntervalMs() {
         int memberCount = findGroup() instanceof ConsumerGroup group ? group.numMembers() : 0;
-        return heartbeatIntervals.getIntervalMs(memberCount, thread.getLoop().getMonotonicMs());
+        return heartbeatIntervals.getIntervalMs(memberCount, context.getLoop().getMonotonicMs());
     }
 
     long getHeapBytes() {
@@ -287,7 +291,7 @@ final class GroupMachine {
         long previousBytes = heapBytes;
         heapBytes = MACHINE_BYTES
                 + Math.max(
-                        shard.getLiveRecords().getHeapBytes(groupId)
+                        host.getLiveRecords().getHeapBytes(groupId)
                                 - (findGroup() instanceof ClassicGroup
                                         ? classicMembership.getReservedRecordBytes()
                                         : 0),

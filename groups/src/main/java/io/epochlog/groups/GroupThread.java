@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The thread that runs all shards of a broker, and what they share. The constructor and {@link #postTask} are for the
  * state thread, the getters of final fields for both, and the rest for the group thread.
  */
-final class GroupThread {
+final class GroupThread implements GroupContext {
     private static final Logger LOG = LoggerFactory.getLogger(GroupThread.class);
     private static final long REFUSAL_LOG_INTERVAL_MS = 10_000;
 
@@ -125,7 +125,8 @@ final class GroupThread {
         outbox.execute(task);
     }
 
-    EventLoop getLoop() {
+    @Override
+    public EventLoop getLoop() {
         return loop;
     }
 
@@ -133,27 +134,33 @@ final class GroupThread {
         return markerSender;
     }
 
-    GroupSettings getSettings() {
+    @Override
+    public GroupSettings getSettings() {
         return settings;
     }
 
-    GroupMetrics getMetrics() {
+    @Override
+    public GroupMetrics getMetrics() {
         return metrics;
     }
 
-    KafkaShardFactory getFactory() {
+    @Override
+    public KafkaShardFactory getFactory() {
         return Objects.requireNonNull(factory);
     }
 
-    TopicCatalog getTopics() {
+    @Override
+    public TopicCatalog getTopics() {
         return Objects.requireNonNull(topics);
     }
 
-    MemberMemory getMemberMemory() {
+    @Override
+    public MemberMemory getMemberMemory() {
         return memberMemory;
     }
 
-    SessionClock getSessionClock() {
+    @Override
+    public SessionClock getSessionClock() {
         return sessionClock;
     }
 
@@ -161,16 +168,18 @@ final class GroupThread {
         return unloadedGroups;
     }
 
-    PartitionCommitTimes getCommitTimes() {
+    @Override
+    public PartitionCommitTimes getCommitTimes() {
         return commitTimes;
     }
 
-    RegexMatcher getRegexMatcher() {
+    @Override
+    public RegexMatcher getRegexMatcher() {
         return regexMatcher;
     }
 
-    /** Counts and logs a refusal at a memory limit, since most responses have no field for {@code message}. */
-    ApiException recordRefusal(Errors error, String message) {
+    @Override
+    public ApiException recordRefusal(Errors error, String message) {
         metrics.limitRefusals().increment();
         if (loop.getMonotonicMs() >= nextRefusalLogMs) {
             nextRefusalLogMs = loop.getMonotonicMs() + REFUSAL_LOG_INTERVAL_MS;

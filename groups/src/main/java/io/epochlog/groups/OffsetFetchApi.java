@@ -108,7 +108,7 @@ final class OffsetFetchApi {
                 throw Errors.UNKNOWN_MEMBER_ID.exception();
             }
             if (group != null) {
-                group.validateOffsetFetch(request.memberId(), request.memberEpoch(), Shard.LATEST_STATE);
+                group.validateOffsetFetch(request.memberId(), request.memberEpoch(), GroupMachine.LATEST_STATE);
             }
         });
         OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());

@@ -27,7 +27,7 @@ final class OffsetMemory {
     /** The records of a group without members, with the longest ID and protocol type. */
     private static final int GROUP_RECORD_BYTES = 2_500;
 
-    private final GroupThread thread;
+    private final OffsetsLogContext context;
     private final int partitionIndex;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
@@ -36,9 +36,13 @@ final class OffsetMemory {
     private long shareImageIndex = -1;
 
     OffsetMemory(
-            GroupThread thread, int partitionIndex, LiveRecords liveRecords, OffsetStore offsets, ShardTables tables) {
+            OffsetsLogContext context,
+            int partitionIndex,
+            LiveRecords liveRecords,
+            OffsetStore offsets,
+            ShardTables tables) {
         this.tables = tables;
-        this.thread = thread;
+        this.context = context;
         this.partitionIndex = partitionIndex;
         this.liveRecords = liveRecords;
         this.offsets = offsets;
@@ -50,7 +54,7 @@ final class OffsetMemory {
             return;
         }
         if (Utils.utf8Length(groupId) > MAX_GROUP_ID_BYTES) {
-            throw thread.recordRefusal(
+            throw context.recordRefusal(
                     Errors.INVALID_GROUP_ID, "the group.id of a new group exceeds " + MAX_GROUP_ID_BYTES + " bytes");
         }
         checkUsage(GROUP_RECORD_BYTES, NEW_GROUP_PERCENT, error, "new groups");
@@ -96,7 +100,7 @@ final class OffsetMemory {
 
     private void checkUsage(long addedBytes, int percent, Errors error, String refusedKind) {
         if (exceedsShare(addedBytes, percent)) {
-            throw thread.recordRefusal(
+            throw context.recordRefusal(
                     error,
                     "offsets partition " + partitionIndex + " refuses " + refusedKind + " above " + percent
                             + "% of shareBytes=" + getShareBytes() + ", and has usedBytes=" + getUsedBytes()
@@ -111,10 +115,11 @@ final class OffsetMemory {
     }
 
     private long getShareBytes() {
-        TopicCatalog topics = thread.getTopics();
+        TopicCatalog topics = context.getTopics();
         if (shareImageIndex != topics.version()) {
             shareImageIndex = topics.version();
-            shareBytes = thread.getSettings().maxOffsetBytes() / topics.countColocatedOffsetsPartitions(partitionIndex);
+            shareBytes =
+                    context.getSettings().maxOffsetBytes() / topics.countColocatedOffsetsPartitions(partitionIndex);
         }
         return shareBytes;
     }

@@ -31,7 +31,7 @@ final class OffsetsLogWriter {
     private final OffsetStore offsets;
     private final PartitionCommitTimes commitTimes;
     private final ShardTables tables;
-    private final GroupThread thread;
+    private final OffsetsLogContext context;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
     private final PacedTask writeTask;
     private ByteArrayOutputStream nextPayload = new ByteArrayOutputStream();
@@ -59,19 +59,19 @@ final class OffsetsLogWriter {
     }
 
     OffsetsLogWriter(
-            GroupThread thread,
+            OffsetsLogContext context,
             ShardLog log,
             LiveRecords liveRecords,
             OffsetStore offsets,
             ShardTables tables,
             long logSizeBytes) {
         this.tables = tables;
-        this.thread = thread;
+        this.context = context;
         this.offsets = offsets;
-        this.commitTimes = thread.getCommitTimes();
-        this.loop = thread.getLoop();
-        this.settings = thread.getSettings();
-        this.metrics = thread.getMetrics();
+        this.commitTimes = context.getCommitTimes();
+        this.loop = context.getLoop();
+        this.settings = context.getSettings();
+        this.metrics = context.getMetrics();
         this.log = log;
         this.liveRecords = liveRecords;
         this.logSizeBytes = logSizeBytes;
@@ -143,7 +143,7 @@ final class OffsetsLogWriter {
     private void encodeOffsets(OffsetChange change) {
         if (!change.offsets().isEmpty()) {
             OffsetRecords.encodeChange(
-                    change, thread.getTopics().getFeatureVersion(), loop.getWallClockMs(), nextPayload);
+                    change, context.getTopics().getFeatureVersion(), loop.getWallClockMs(), nextPayload);
         }
     }
 
@@ -168,7 +168,7 @@ final class OffsetsLogWriter {
     private boolean isCompactionDue() {
         long liveBytes = liveRecords.getSizeBytes()
                 + tables.getHeapBytes()
-                + OffsetRecords.estimateLogBytes(offsets, thread.getTopics().getFeatureVersion());
+                + OffsetRecords.estimateLogBytes(offsets, context.getTopics().getFeatureVersion());
         return logSizeBytes >= settings.compactionMinBytes() + 2 * Math.max(liveBytes, compactedSizeBytes);
     }
 

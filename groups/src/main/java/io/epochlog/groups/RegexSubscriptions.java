@@ -33,7 +33,7 @@ final class RegexSubscriptions {
     private static final int SET_ENTRY_BYTES = 50;
 
     private final GroupMachine machine;
-    private final GroupThread thread;
+    private final GroupContext context;
     private final Executor taskRunner;
     private final Map<String, Subscription> subscriptionsByRegex = new LinkedHashMap<>();
     private final Map<String, Subscriber> subscribersById = new HashMap<>();
@@ -79,7 +79,7 @@ final class RegexSubscriptions {
         private void addNames(Collection<String> names) {
             unmatchedNames.addAll(names);
             changedSubscriptions.add(this);
-            thread.getRegexMatcher().addJob(this);
+            context.getRegexMatcher().addJob(this);
         }
 
         private void addMembers(TopicFilter filter, int memberCount) {
@@ -94,9 +94,9 @@ final class RegexSubscriptions {
     }
 
     /** {@code taskRunner} runs a task as an operation of the group, which ends with {@link #updateResolutions}. */
-    RegexSubscriptions(GroupMachine machine, GroupThread thread, Executor taskRunner) {
+    RegexSubscriptions(GroupMachine machine, GroupContext context, Executor taskRunner) {
         this.machine = machine;
-        this.thread = thread;
+        this.context = context;
         this.taskRunner = taskRunner;
     }
 
@@ -134,7 +134,7 @@ final class RegexSubscriptions {
                 subscription.unmatchedNames.remove(name);
                 subscription.matchingNames.remove(name);
             }
-            subscription.addNames(listNames(delta.createdTopicIds(), thread.getTopics()));
+            subscription.addNames(listNames(delta.createdTopicIds(), context.getTopics()));
         }
     }
 
@@ -165,12 +165,12 @@ final class RegexSubscriptions {
     }
 
     void cancelAll() {
-        subscriptionsByRegex.values().forEach(thread.getRegexMatcher()::cancelJob);
+        subscriptionsByRegex.values().forEach(context.getRegexMatcher()::cancelJob);
     }
 
     private Subscription createSubscription(String regex) {
         Subscription subscription = new Subscription(RegexMatcher.compileRegex(regex));
-        subscription.addNames(thread.getTopics().topicNames());
+        subscription.addNames(context.getTopics().topicNames());
         return subscription;
     }
 
@@ -200,7 +200,7 @@ final class RegexSubscriptions {
             subscriptionsByRegex.remove(regex);
             incompleteSubscriptions.remove(subscription);
             subscription.setChargedBytes(0);
-            thread.getRegexMatcher().cancelJob(subscription);
+            context.getRegexMatcher().cancelJob(subscription);
             return;
         }
         subscription.setChargedBytes((long) INSTRUCTION_BYTES * subscription.pattern.programSize()

@@ -23,7 +23,6 @@ import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
-import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The state reflects every record that was added to the log, committed or not. Every reply, also of a read, is held
  * until the records before it are committed, so no client sees state that a failure can undo.
  */
-final class Shard {
-    /** The offset argument with which Kafka's read methods return the latest state. */
-    static final long LATEST_STATE = SnapshotRegistry.LATEST_EPOCH;
-
+final class Shard implements GroupHost {
     private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
@@ -197,20 +193,24 @@ final class Shard {
         return thread.getTopics();
     }
 
-    LiveRecords getLiveRecords() {
+    @Override
+    public LiveRecords getLiveRecords() {
         return liveRecords;
     }
 
     /** Changes go through {@link #changeOffsets}. */
-    OffsetStore getOffsets() {
+    @Override
+    public OffsetStore getOffsets() {
         return offsets;
     }
 
-    OffsetMemory getOffsetMemory() {
+    @Override
+    public OffsetMemory getOffsetMemory() {
         return offsetMemory;
     }
 
-    OffsetsLogWriter getWriter() {
+    @Override
+    public OffsetsLogWriter getWriter() {
         return writer;
     }
 
@@ -253,7 +253,7 @@ final class Shard {
     private ListedGroup summarizeGroup(String groupId) {
         Group group = activeGroups.findGroup(groupId);
         if (group != null) {
-            return group.asListedGroup(LATEST_STATE);
+            return group.asListedGroup(GroupMachine.LATEST_STATE);
         }
         ListedGroup summary = new ListedGroup().setGroupId(groupId).setGroupState(ClassicGroupState.EMPTY.toString());
         if (liveRecords.isConsumerGroup(groupId)) {

@@ -26,19 +26,19 @@ final class SilentMembers {
     private static final String TIMER_KEY = "silence";
 
     private final GroupMachine machine;
-    private final Shard shard;
+    private final GroupHost host;
     private final ShardScheduler scheduler;
     private final Map<String, LiveRecords.Entry> entriesByMemberId = new LinkedHashMap<>();
 
-    SilentMembers(GroupMachine machine, Shard shard, ShardScheduler scheduler) {
+    SilentMembers(GroupMachine machine, GroupHost host, ShardScheduler scheduler) {
         this.machine = machine;
-        this.shard = shard;
+        this.host = host;
         this.scheduler = scheduler;
     }
 
     /** Call after Kafka has started the session timeouts of the loaded members. */
     void resumeTimeouts(int sessionTimeoutMs) {
-        for (LiveRecords.Entry entry : shard.getLiveRecords().listEntries(machine.getGroupId())) {
+        for (LiveRecords.Entry entry : host.getLiveRecords().listEntries(machine.getGroupId())) {
             if (entry.getRecord().key() instanceof ConsumerGroupCurrentMemberAssignmentKey key
                     && isKip848Member(key.memberId())) {
                 entriesByMemberId.put(key.memberId(), entry);
@@ -53,7 +53,7 @@ final class SilentMembers {
     void recordHeartbeat(String memberId) {
         LiveRecords.Entry entry = entriesByMemberId.remove(memberId);
         if (entry != null && removeField(entry)) {
-            shard.getWriter().rewriteEntry(entry);
+            host.getWriter().rewriteEntry(entry);
         }
     }
 
@@ -80,7 +80,7 @@ final class SilentMembers {
                 .add(new RawTaggedField(
                         TAG,
                         ByteBuffer.allocate(Integer.BYTES).putInt(silenceMs).array()));
-        shard.getWriter().rewriteEntry(entry);
+        host.getWriter().rewriteEntry(entry);
     }
 
     private static int readSilenceMs(LiveRecords.Entry entry) {
