@@ -3,7 +3,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.server.disk.FileDisk;
 import io.epochlog.server.loop.ThreadLoop;
 import io.epochlog.storage.BatchHeader;

@@ -4,7 +4,7 @@ import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.kafka.session.ResponseFrame;
-import io.epochlog.server.client.ClientLimits;
+import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.client.KafkaListener;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Transport;

@@ -4,6 +4,7 @@ import io.epochlog.bench.client.RunContext;
 import io.epochlog.bench.cluster.FaultInjector;
 import io.epochlog.bench.cluster.ResourceSampler;
 import io.epochlog.bench.cluster.TopicAdmin;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.measure.LatencySummary;
 import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.report.ReportBuilder;

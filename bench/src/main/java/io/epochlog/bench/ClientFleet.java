@@ -6,6 +6,7 @@ import io.epochlog.bench.client.ProducerTask;
 import io.epochlog.bench.client.RunContext;
 import io.epochlog.bench.client.light.LightClientPool;
 import io.epochlog.bench.client.stock.StockClientPool;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.workload.ProducerSchedule;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import io.epochlog.bench.client.light.LightClientPool;
 import io.epochlog.bench.cluster.CpuAffinity;
 import io.epochlog.bench.cluster.KafkaProgram;
 import io.epochlog.bench.cluster.SystemKind;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.transaction.TransactionBench;
 import io.epochlog.bench.transaction.TransactionLoad;

@@ -1,6 +1,7 @@
 package io.epochlog.bench;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.workload.Workload;
 import io.epochlog.launcher.LocalCluster;

@@ -1,5 +1,6 @@
 package io.epochlog.bench;
 
+import io.epochlog.bench.common.BenchException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.epochlog.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochlog.bench.client.RunNames;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.measure.Measurements;
 import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.report.ReportBuilder;

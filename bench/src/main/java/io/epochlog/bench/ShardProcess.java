@@ -1,6 +1,7 @@
 package io.epochlog.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.workload.Workload;
 import io.epochlog.bench.workload.WorkloadParser;
 import io.epochlog.launcher.Installation;

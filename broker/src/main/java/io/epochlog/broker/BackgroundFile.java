@@ -1,10 +1,10 @@
 package io.epochlog.broker;
 
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.RecordFile;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

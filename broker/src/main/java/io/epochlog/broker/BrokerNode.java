@@ -13,7 +13,7 @@ import io.epochlog.replication.AssignedRepairPeers;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.WalLogStore;

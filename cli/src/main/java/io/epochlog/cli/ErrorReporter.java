@@ -1,6 +1,6 @@
 package io.epochlog.cli;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.launcher.JvmShutdown;
 import io.epochlog.launcher.LauncherException;
 import io.epochlog.runtime.OperatorException;

@@ -7,7 +7,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.raft.MetadataLog;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.WeakHashMap;

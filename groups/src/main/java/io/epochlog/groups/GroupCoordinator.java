@@ -4,7 +4,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.retention.RetentionReply;
 import io.epochlog.replication.transaction.TransactionChannel;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;

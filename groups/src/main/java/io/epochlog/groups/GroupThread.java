@@ -8,7 +8,7 @@ import io.epochlog.replication.retention.RetentionRequest;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

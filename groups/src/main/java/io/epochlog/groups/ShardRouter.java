@@ -9,7 +9,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.replication.retention.RetentionChannel;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

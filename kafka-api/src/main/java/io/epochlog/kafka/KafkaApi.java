@@ -42,7 +42,7 @@ import io.epochlog.kafka.session.SessionRegistry;
 import io.epochlog.kafka.session.StartMode;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.LogStore;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;

@@ -7,7 +7,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.replication.ReplicationSettings;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.PartitionLog;
 import io.epochlog.storage.StorageListener;

@@ -2,8 +2,8 @@ package io.epochlog.raft;
 
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;

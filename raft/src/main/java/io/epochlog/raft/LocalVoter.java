@@ -2,8 +2,8 @@ package io.epochlog.raft;
 
 import io.epochlog.raft.PeerMessage.CatchUpState;
 import io.epochlog.raft.PeerMessage.Status;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;

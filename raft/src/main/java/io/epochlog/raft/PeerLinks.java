@@ -1,12 +1,12 @@
 package io.epochlog.raft;
 
 import io.epochlog.raft.PeerMessage.Status;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.epochlog.raft;
 
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.epochlog.raft;
 
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 
 /** What the parts of one voter share once it has read its disk. */
 record VoterContext(

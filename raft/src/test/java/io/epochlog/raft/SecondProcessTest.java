@@ -2,8 +2,8 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.testkit.AliasedNetwork;
 import io.epochlog.testkit.Simulation;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.epochlog.raft;
 
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.util.Collection;

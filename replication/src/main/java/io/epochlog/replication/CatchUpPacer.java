@@ -1,7 +1,7 @@
 package io.epochlog.replication;
 
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.TokenBucket;
+import io.epochlog.runtime.node.NodeRuntime;
 
 /**
  * Limits what a saturated leader sends to one follower that catches up. A follower that returns from a freeze or a slow disk

@@ -7,7 +7,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.LogStore;
 
 /** What the roles of one broker incarnation share. */

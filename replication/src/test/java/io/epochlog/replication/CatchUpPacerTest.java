@@ -2,7 +2,7 @@ package io.epochlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 

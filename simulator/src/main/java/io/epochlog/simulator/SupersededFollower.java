@@ -3,10 +3,10 @@ package io.epochlog.simulator;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.replication.protocol.FollowerMessage;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 

@@ -7,7 +7,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.CpuSaturation;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.cache.TailCache;
 import io.epochlog.storage.recovery.IdentityFiles;
 import io.epochlog.storage.recovery.StoreLoader;

@@ -1,12 +1,12 @@
 package io.epochlog.testkit;
 
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;

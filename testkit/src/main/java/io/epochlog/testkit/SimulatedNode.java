@@ -1,12 +1,12 @@
 package io.epochlog.testkit;
 
 import io.epochlog.runtime.Invariants;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -2,12 +2,12 @@ package io.epochlog.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

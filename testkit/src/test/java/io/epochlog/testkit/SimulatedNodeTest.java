@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.runtime.Invariants;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.Timer;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.epochlog.bench.client;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

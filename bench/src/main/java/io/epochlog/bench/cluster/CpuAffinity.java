@@ -1,6 +1,6 @@
 package io.epochlog.bench.cluster;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.measure.ProcessMonitor;
 import io.epochlog.launcher.ExternalCommand;
 import io.epochlog.launcher.LauncherException;

@@ -1,7 +1,7 @@
 package io.epochlog.bench.cluster;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.client.RunContext;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.workload.Fault;
 import io.epochlog.launcher.ExternalCommand;
 import io.epochlog.launcher.Installation;

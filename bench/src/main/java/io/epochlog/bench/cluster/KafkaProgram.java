@@ -1,6 +1,6 @@
 package io.epochlog.bench.cluster;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.launcher.ClusterDirectory;
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.ExternalCommand;

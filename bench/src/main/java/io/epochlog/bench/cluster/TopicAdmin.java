@@ -1,8 +1,8 @@
 package io.epochlog.bench.cluster;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.client.ClientProperties;
 import io.epochlog.bench.client.RunNames;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.workload.Workload;
 import java.time.Duration;
 import java.util.BitSet;

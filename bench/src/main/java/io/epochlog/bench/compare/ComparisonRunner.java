@@ -1,8 +1,8 @@
 package io.epochlog.bench.compare;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.LocalBench;
 import io.epochlog.bench.cluster.CpuAffinity;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.report.TextReport;
 import io.epochlog.bench.workload.Workload;

@@ -1,7 +1,7 @@
 package io.epochlog.bench.compare;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.cluster.SystemKind;
+import io.epochlog.bench.common.BenchException;
 import java.util.Arrays;
 
 /** A system and the number of cores to which each of its brokers is pinned. */

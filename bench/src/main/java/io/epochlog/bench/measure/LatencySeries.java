@@ -1,6 +1,6 @@
 package io.epochlog.bench.measure;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.epochlog.bench.transaction;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 
 /** Checks that each partition delivers the numbers from 0 on, each once and in order. Confined to the consumer's thread. */
 final class SequenceVerifier {

@@ -1,6 +1,6 @@
 package io.epochlog.bench.transaction;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.measure.LatencySeries;
 import io.epochlog.bench.measure.LatencySummary;
 import io.epochlog.bench.measure.ProcessMonitor;

@@ -1,6 +1,6 @@
 package io.epochlog.bench.transaction;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 
 /** Stock producers that each commit transactions of {@code recordCount} records in {@code partitionCount} partitions, without a pause. */
 public record TransactionLoad(

@@ -1,6 +1,6 @@
 package io.epochlog.bench.workload;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.epochlog.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.TestWorkloads;
 import io.epochlog.bench.client.light.LightClientPool;
+import io.epochlog.bench.common.BenchException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.cluster.SystemKind;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.compare.Comparison;
 import io.epochlog.bench.compare.ComparisonRunner;
 import io.epochlog.bench.compare.Contender;

@@ -8,7 +8,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.LogStore;
 import java.util.function.Consumer;
 

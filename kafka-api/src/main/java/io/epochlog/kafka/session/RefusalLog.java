@@ -3,7 +3,7 @@ package io.epochlog.kafka.session;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -4,7 +4,7 @@ import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;

@@ -1,11 +1,11 @@
 package io.epochlog.replication.call;
 
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

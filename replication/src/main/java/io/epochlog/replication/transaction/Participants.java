@@ -8,7 +8,7 @@ import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.LogTransactions;
 import io.epochlog.storage.TransactionRange;
 import java.util.LinkedHashMap;

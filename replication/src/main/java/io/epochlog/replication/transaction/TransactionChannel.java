@@ -6,9 +6,9 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.call.CallProtocol;
-import io.epochlog.runtime.NodeRuntime;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

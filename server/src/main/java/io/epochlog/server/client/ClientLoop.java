@@ -1,6 +1,7 @@
 package io.epochlog.server.client;
 
 import io.epochlog.runtime.Metrics;
+import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;

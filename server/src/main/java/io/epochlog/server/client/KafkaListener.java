@@ -4,6 +4,7 @@ import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.kafka.session.ClientSession;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.CloseOrder;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;

@@ -13,7 +13,6 @@ import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.KeySpelling;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.server.client.ClientLimits;
 import io.epochlog.storage.AdoptionSettings;
 import io.epochlog.storage.ScrubSettings;
 import io.epochlog.storage.StorageSettings;

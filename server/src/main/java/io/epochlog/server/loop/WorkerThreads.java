@@ -1,7 +1,7 @@
 package io.epochlog.server.loop;
 
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.server.os.Linux;
 import java.util.function.Consumer;
 

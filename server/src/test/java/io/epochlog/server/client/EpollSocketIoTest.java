@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.server.LoopFixture;
+import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.ThrottledLog;
 import io.epochlog.server.loop.Transport;

@@ -8,6 +8,7 @@ import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.kafka.session.ClientConnection;
 import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.LoopFixture;
+import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Transport;
 import io.epochlog.server.monitoring.PrometheusMetrics;

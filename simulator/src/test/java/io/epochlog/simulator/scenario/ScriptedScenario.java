@@ -13,7 +13,7 @@ import io.epochlog.replication.PartitionLeader;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.LogStore;
 import io.epochlog.storage.PartitionLog;

@@ -2,7 +2,7 @@ package io.epochlog.storage.file;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.NodeRuntime;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.StorageSettings;
 import io.epochlog.storage.log.StorageMetrics;
 import io.epochlog.storage.segment.FlushBuffers;

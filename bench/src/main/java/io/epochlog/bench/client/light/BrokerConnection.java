@@ -1,6 +1,6 @@
 package io.epochlog.bench.client.light;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;
 import io.netty.bootstrap.Bootstrap;

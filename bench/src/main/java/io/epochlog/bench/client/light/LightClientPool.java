@@ -1,11 +1,11 @@
 package io.epochlog.bench.client.light;
 
-import io.epochlog.bench.BenchException;
 import io.epochlog.bench.client.ClientPool;
 import io.epochlog.bench.client.ClientProperties;
 import io.epochlog.bench.client.ConsumerTask;
 import io.epochlog.bench.client.ProducerTask;
 import io.epochlog.bench.client.RunContext;
+import io.epochlog.bench.common.BenchException;
 import io.epochlog.bench.workload.Workload;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

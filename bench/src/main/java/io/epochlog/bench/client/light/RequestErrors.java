@@ -1,6 +1,6 @@
 package io.epochlog.bench.client.light;
 
-import io.epochlog.bench.BenchException;
+import io.epochlog.bench.common.BenchException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 

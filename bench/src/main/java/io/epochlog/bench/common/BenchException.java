@@ -1,4 +1,4 @@
-package io.epochlog.bench;
+package io.epochlog.bench.common;
 
 /** A failure that prevents a run or its evaluation. The message is written for the user. */
 public final class BenchException extends RuntimeException {

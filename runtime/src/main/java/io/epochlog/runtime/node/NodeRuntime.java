@@ -1,5 +1,9 @@
-package io.epochlog.runtime;
+package io.epochlog.runtime.node;
 
+import io.epochlog.runtime.BatchingDelay;
+import io.epochlog.runtime.CpuSaturation;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.network.PeerNetwork;

@@ -1,4 +1,4 @@
-package io.epochlog.server.client;
+package io.epochlog.server.config;
 
 /**
  * Limits on Kafka connections.

@@ -1,4 +1,4 @@
-package io.epochlog.server.client;
+package io.epochlog.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
