@@ -1,6 +1,6 @@
 package io.epochlog.cli;
 
-import io.epochlog.metadata.Acl;
+import io.epochlog.metadata.security.Acl;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

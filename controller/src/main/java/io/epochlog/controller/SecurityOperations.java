@@ -1,9 +1,9 @@
 package io.epochlog.controller;
 
-import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.ScramVerifier;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.Map;
 import java.util.TreeMap;

@@ -2,13 +2,13 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.RequestOrigin;
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.ScramVerifier;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;

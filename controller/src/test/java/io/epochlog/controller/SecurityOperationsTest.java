@@ -2,11 +2,11 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.Acl;
-import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.SecurityImage;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.ScramVerifier;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.metadata.security.Acl;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,5 +1,9 @@
 package io.epochlog.metadata;
 
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.QuotaEntity;
+import io.epochlog.metadata.security.QuotaType;
+import io.epochlog.metadata.security.ScramVerifier;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;

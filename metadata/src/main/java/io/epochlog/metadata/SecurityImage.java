@@ -1,5 +1,8 @@
 package io.epochlog.metadata;
 
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.QuotaEntity;
+import io.epochlog.metadata.security.ScramVerifier;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.operator;
 
-import io.epochlog.metadata.Acl;
-import io.epochlog.metadata.QuotaEntity;
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.QuotaEntity;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies a client for quotas and in usage reports. */

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.sasl;
 
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.ScramVerifier;
+import io.epochlog.metadata.security.ScramVerifier;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.InvalidKeyException;

@@ -1,8 +1,8 @@
 package io.epochlog.kafka.sasl;
 
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.security.ScramVerifier;
 import java.math.BigInteger;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;

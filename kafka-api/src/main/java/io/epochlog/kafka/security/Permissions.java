@@ -1,8 +1,8 @@
 package io.epochlog.kafka.security;
 
 import io.epochlog.groups.TopicFilter;
-import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.SecurityImage;
+import io.epochlog.metadata.security.Acl;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;

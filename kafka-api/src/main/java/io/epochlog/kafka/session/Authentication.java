@@ -2,7 +2,7 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.sasl.SaslDialog;
 import io.epochlog.kafka.sasl.UserAccounts;
-import io.epochlog.metadata.Acl;
+import io.epochlog.metadata.security.Acl;
 import org.jspecify.annotations.Nullable;
 
 /** Who a connection's client is. Written on the state thread; the volatile fields are also read on the network thread. */

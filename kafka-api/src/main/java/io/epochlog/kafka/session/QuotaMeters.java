@@ -1,8 +1,8 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.operator.ClientName;
-import io.epochlog.metadata.QuotaEntity;
-import io.epochlog.metadata.QuotaType;
+import io.epochlog.metadata.security.QuotaEntity;
+import io.epochlog.metadata.security.QuotaType;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;

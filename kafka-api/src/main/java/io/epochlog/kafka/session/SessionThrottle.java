@@ -1,6 +1,6 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.metadata.QuotaType;
+import io.epochlog.metadata.security.QuotaType;
 import io.epochlog.runtime.EventLoop;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.epochlog.metadata.control;
 
-import io.epochlog.metadata.Acl;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.QuotaEntity;
-import io.epochlog.metadata.ScramVerifier;
 import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.security.QuotaEntity;
+import io.epochlog.metadata.security.ScramVerifier;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
@@ -186,13 +186,13 @@ public sealed interface ControllerRequest {
     @Since(4)
     record SetProtection(UUID topicId, String groupId, boolean enabled) implements ControllerRequest {}
 
-    /** See {@link io.epochlog.metadata.MetadataRecord.PutQuotas}. Other keys keep their values. */
+    /** See {@code MetadataRecord.PutQuotas}. Other keys keep their values. */
     @WireTag(460)
     @Since(4)
     record AlterQuotas(QuotaEntity entity, Map<String, String> values, List<String> removedKeys)
             implements ControllerRequest {}
 
-    /** Assigns each principal an index, and those of its producer IDs that have no owner. See {@link io.epochlog.metadata.ProducerIdOwners}. */
+    /** Assigns each principal an index, and those of its producer IDs that have no owner. See {@code ProducerIdOwners}. */
     @WireTag(600)
     @Since(4)
     record BindProducerIds(Map<String, List<Long>> claimedIdsByPrincipal) implements ControllerRequest {}

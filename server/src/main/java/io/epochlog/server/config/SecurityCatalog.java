@@ -1,7 +1,7 @@
 package io.epochlog.server.config;
 
 import io.epochlog.kafka.sasl.SecuritySettings;
-import io.epochlog.metadata.Acl;
+import io.epochlog.metadata.security.Acl;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.security;
 
 import java.util.Comparator;
 
