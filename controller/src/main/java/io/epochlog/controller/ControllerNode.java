@@ -9,7 +9,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.raft.MetadataLog;
 import io.epochlog.raft.RaftMetadataLog;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.network.Endpoint;

@@ -8,7 +8,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.AliasedNetwork;

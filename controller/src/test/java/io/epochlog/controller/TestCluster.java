@@ -9,7 +9,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.testkit.AliasedNetwork;

@@ -1,7 +1,11 @@
 package io.epochlog.raft;
 
-import io.epochlog.raft.PeerMessage.CatchUpState;
-import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.peer.PeerMessage.CatchUpState;
+import io.epochlog.raft.peer.PeerMessage.Status;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.QuorumConfig;
 import io.epochlog.runtime.OperatorException;
 import java.util.Collections;
 import java.util.Map;

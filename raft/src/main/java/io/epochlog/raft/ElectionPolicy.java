@@ -1,8 +1,11 @@
 package io.epochlog.raft;
 
-import io.epochlog.raft.PeerMessage.Ballot;
-import io.epochlog.raft.PeerMessage.BallotResult;
-import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.VoterId;
+import io.epochlog.raft.peer.PeerMessage;
+import io.epochlog.raft.peer.PeerMessage.Ballot;
+import io.epochlog.raft.peer.PeerMessage.BallotResult;
+import io.epochlog.raft.peer.PeerMessage.Status;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;

@@ -1,5 +1,13 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.VoterId;
+import io.epochlog.raft.peer.MessageConverter;
+import io.epochlog.raft.peer.PeerLink;
+import io.epochlog.raft.peer.PeerMessage;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.PacedTask;

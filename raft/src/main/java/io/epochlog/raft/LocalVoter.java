@@ -1,7 +1,18 @@
 package io.epochlog.raft;
 
-import io.epochlog.raft.PeerMessage.CatchUpState;
-import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.peer.PeerLink;
+import io.epochlog.raft.peer.PeerLinks;
+import io.epochlog.raft.peer.PeerMessage;
+import io.epochlog.raft.peer.PeerMessage.CatchUpState;
+import io.epochlog.raft.peer.PeerMessage.Status;
+import io.epochlog.raft.store.AsyncStore;
+import io.epochlog.raft.store.MembershipHistory;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.VoterId;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;

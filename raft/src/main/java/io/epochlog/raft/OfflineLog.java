@@ -1,5 +1,14 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.Snapshot;
+import io.epochlog.raft.store.LogFile;
+import io.epochlog.raft.store.SnapshotFile;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.network.Endpoint;
 import java.io.IOException;

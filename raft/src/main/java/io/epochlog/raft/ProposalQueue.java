@@ -1,5 +1,8 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.RaftSettings;
 import io.microraft.QueryPolicy;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;

@@ -1,5 +1,7 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.peer.PeerMessage;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.Collections;

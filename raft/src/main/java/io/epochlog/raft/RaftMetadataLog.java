@@ -1,5 +1,10 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.raft.peer.PeerMessage;
+import io.epochlog.raft.store.AsyncStore;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.node.NodeRuntime;

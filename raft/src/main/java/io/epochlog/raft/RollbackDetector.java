@@ -1,5 +1,8 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.peer.PeerMessage;
 import io.epochlog.runtime.FeatureVersion;
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.EventLoop;
 import java.time.Clock;
 import java.time.Instant;

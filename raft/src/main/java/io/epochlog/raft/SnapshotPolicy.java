@@ -1,5 +1,7 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.RaftSettings;
+
 /**
  * Decides when entries are worth a snapshot before their count calls for one. A starting voter replays them in one task, and
  * a rolling restart of brokers writes many times the state's size. The snapshot waits for such a burst to end, so that it

@@ -1,5 +1,12 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.Snapshot;
+import io.epochlog.raft.common.SnapshotSlice;
+import io.epochlog.raft.store.AsyncStore;
+import io.epochlog.raft.store.MembershipHistory;
 import io.epochlog.runtime.Metrics;
 import io.microraft.RaftRole;
 import io.microraft.impl.state.RaftState;

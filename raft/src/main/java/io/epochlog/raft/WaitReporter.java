@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.Membership;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,18 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.raft.PeerMessage.Ballot;
-import io.epochlog.raft.PeerMessage.BallotResult;
-import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.peer.PeerLink;
+import io.epochlog.raft.peer.PeerMessage;
+import io.epochlog.raft.peer.PeerMessage.Ballot;
+import io.epochlog.raft.peer.PeerMessage.BallotResult;
+import io.epochlog.raft.peer.PeerMessage.Status;
+import io.epochlog.raft.store.LogFile;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerService;

@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;

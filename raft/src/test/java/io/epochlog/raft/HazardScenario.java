@@ -2,6 +2,8 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.raft.store.LogFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;

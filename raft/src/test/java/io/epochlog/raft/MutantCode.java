@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.LogPosition;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import java.io.IOException;

@@ -22,7 +22,7 @@ enum QuorumMutation {
             Patch.replaceCall("raft.JoinedVoter#handleMessage -> raiseTerm", (code, _) -> code.pop2())),
     VOTE_IN_FENCE_TERM(
             "vote in the fence term",
-            Patch.replaceCall("raft.RaftModels#createRestoredState -> setVotedFor", (code, _) -> code.pop())),
+            Patch.replaceCall("raft.common.RaftModels#createRestoredState -> setVotedFor", (code, _) -> code.pop())),
     ANY_THREE_REPORTS(
             "caught up at index", Patch.overrideResult("raft.CatchUpGuard#countCredibleReports -> diskFlagged", false)),
     IGNORE_OWN_EMPTY_DISK(

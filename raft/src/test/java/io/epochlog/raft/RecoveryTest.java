@@ -3,6 +3,8 @@ package io.epochlog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.raft.store.LogFile;
+import io.epochlog.raft.store.SnapshotFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.SimulatedNode;

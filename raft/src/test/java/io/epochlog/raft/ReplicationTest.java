@@ -3,6 +3,7 @@ package io.epochlog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.raft.common.RaftSettings;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

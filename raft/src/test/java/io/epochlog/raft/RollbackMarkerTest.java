@@ -2,6 +2,7 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.testkit.SimulatedDisk;

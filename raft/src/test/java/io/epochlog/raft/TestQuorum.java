@@ -1,5 +1,6 @@
 package io.epochlog.raft;
 
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.testkit.SimulatedNode;

@@ -11,7 +11,7 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;

@@ -2,7 +2,7 @@ package io.epochlog.server;
 
 import io.epochlog.controller.recovery.ClusterInitialization;
 import io.epochlog.controller.recovery.ClusterRecovery;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerNetwork;

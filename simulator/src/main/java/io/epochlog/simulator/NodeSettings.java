@@ -6,7 +6,7 @@ import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.AdoptionSettings;

@@ -12,7 +12,7 @@ import io.epochlog.metadata.MetadataHistory;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.raft.OfflineLog;
-import io.epochlog.raft.RaftSettings;
+import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;

@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import java.util.Collections;
 import java.util.Set;

@@ -1,5 +1,8 @@
-package io.epochlog.raft;
+package io.epochlog.raft.store;
 
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.RecoveredState;
 import io.epochlog.runtime.disk.ProofFile;
 import java.nio.ByteBuffer;
 

@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.store;
 
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;

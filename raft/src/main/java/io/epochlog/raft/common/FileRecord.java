@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
@@ -9,7 +9,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The records of the log file and the snapshot file. */
-sealed interface FileRecord {
+public sealed interface FileRecord {
     Codec<FileRecord> CODEC = Codec.deriveFrom(FileRecord.class);
 
     /** First record of the log file. The entries follow {@code base}. {@code voterIds} apply until a membership replaces them. */

@@ -1,17 +1,17 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import io.microraft.RaftEndpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A voter's node ID as MicroRaft's endpoint. */
-record VoterId(int nodeId) implements RaftEndpoint {
+public record VoterId(int nodeId) implements RaftEndpoint {
     /** Returns the node ID of {@code endpoint}, or -1 for null. */
-    static int toNodeId(@Nullable RaftEndpoint endpoint) {
+    public static int toNodeId(@Nullable RaftEndpoint endpoint) {
         return endpoint instanceof VoterId voter ? voter.nodeId : -1;
     }
 
-    static List<RaftEndpoint> toEndpoints(List<Integer> nodeIds) {
+    public static List<RaftEndpoint> toEndpoints(List<Integer> nodeIds) {
         return nodeIds.stream().<RaftEndpoint>map(VoterId::new).toList();
     }
 

@@ -1,10 +1,10 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 /** The term and index of an entry, ordered as Raft compares logs. */
-record LogPosition(int term, long index) implements Comparable<LogPosition> {
-    static final LogPosition EMPTY = new LogPosition(0, 0);
+public record LogPosition(int term, long index) implements Comparable<LogPosition> {
+    public static final LogPosition EMPTY = new LogPosition(0, 0);
 
-    LogPosition {
+    public LogPosition {
         if (term < 0 || index < 0) {
             throw new IllegalArgumentException("term=" + term + " or index=" + index + " is negative");
         }
@@ -15,7 +15,7 @@ record LogPosition(int term, long index) implements Comparable<LogPosition> {
         return term != other.term ? Integer.compare(term, other.term) : Long.compare(index, other.index);
     }
 
-    boolean isBehind(LogPosition other) {
+    public boolean isBehind(LogPosition other) {
         return compareTo(other) < 0;
     }
 }

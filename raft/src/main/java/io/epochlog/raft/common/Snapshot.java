@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param membership null for the voters of {@link FileRecord.LogStart}, if those are at most three
  */
-record Snapshot(
+public record Snapshot(
         LogPosition position, ByteBuffer bytes, @Nullable Membership membership) {
-    static final Snapshot EMPTY = new Snapshot(LogPosition.EMPTY, ByteBuffer.allocate(0), null);
+    public static final Snapshot EMPTY = new Snapshot(LogPosition.EMPTY, ByteBuffer.allocate(0), null);
 }

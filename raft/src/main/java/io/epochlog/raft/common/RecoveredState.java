@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import java.util.List;
 import java.util.Objects;
@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * What a voter found on its disk. Any of it may be older than what the voter once acknowledged.
  *
  * @param flagged whether the log lacks {@link FileRecord.CaughtUp}
- * @param possiblyRestored see {@link MetadataLog#isPossiblyRestored}
+ * @param possiblyRestored see {@code MetadataLog.isPossiblyRestored}
  * @param initialMembership applies until the snapshot or an entry names a membership
  */
-record RecoveredState(
+public record RecoveredState(
         int term,
         Snapshot snapshot,
         List<FileRecord.Entry> entries,
@@ -22,11 +22,11 @@ record RecoveredState(
         Membership initialMembership,
         int featureVersion,
         @Nullable UUID clusterId) {
-    Membership getSnapshotMembership() {
+    public Membership getSnapshotMembership() {
         return Objects.requireNonNullElse(snapshot.membership(), initialMembership);
     }
 
-    LogPosition getLastPosition() {
+    public LogPosition getLastPosition() {
         return entries.isEmpty() ? snapshot.position() : entries.getLast().position();
     }
 }

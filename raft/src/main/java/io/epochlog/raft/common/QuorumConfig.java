@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.SortedMap;
 
 /** The validated configuration of one controller. Its voters are those of a new cluster; later the log names them. */
-record QuorumConfig(int localId, SortedMap<Integer, Endpoint> endpoints, RaftSettings settings) {
-    QuorumConfig {
+public record QuorumConfig(int localId, SortedMap<Integer, Endpoint> endpoints, RaftSettings settings) {
+    public QuorumConfig {
         if (endpoints.size() != 1
                 && endpoints.size() != Membership.SMALL_SIZE
                 && endpoints.size() != Membership.LARGE_SIZE) {
@@ -25,15 +25,15 @@ record QuorumConfig(int localId, SortedMap<Integer, Endpoint> endpoints, RaftSet
         }
     }
 
-    List<Integer> getVoterIds() {
+    public List<Integer> getVoterIds() {
         return List.copyOf(endpoints.keySet());
     }
 
-    List<Integer> getPeerIds() {
+    public List<Integer> getPeerIds() {
         return endpoints.keySet().stream().filter(id -> id != localId).toList();
     }
 
-    Endpoint getEndpoint(int voterId) {
+    public Endpoint getEndpoint(int voterId) {
         return Objects.requireNonNull(endpoints.get(voterId));
     }
 }

@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,26 +10,26 @@ import org.jspecify.annotations.Nullable;
  * One chunk of a snapshot, confined to the state thread. MicroRaft needs the chunks before another thread has serialized
  * the state, so their number is fixed and their bytes arrive later.
  */
-final class SnapshotSlice {
+public final class SnapshotSlice {
     /** Keeps a slice of the largest possible buffer within one message. */
-    static final int SLICE_COUNT = 64;
+    public static final int SLICE_COUNT = 64;
 
     private final @Nullable Membership membership;
     private @Nullable ByteBuffer bytes;
 
-    SnapshotSlice(@Nullable ByteBuffer bytes, @Nullable Membership membership) {
+    public SnapshotSlice(@Nullable ByteBuffer bytes, @Nullable Membership membership) {
         this.bytes = bytes;
         this.membership = membership;
     }
 
-    static List<SnapshotSlice> createEmptySlices(Membership membership) {
+    public static List<SnapshotSlice> createEmptySlices(Membership membership) {
         return IntStream.range(0, SLICE_COUNT)
                 .mapToObj(_ -> new SnapshotSlice(null, membership))
                 .toList();
     }
 
     /** Makes {@code slices} views of equal parts of {@code content}. */
-    static void fillSlices(List<SnapshotSlice> slices, ByteBuffer content) {
+    public static void fillSlices(List<SnapshotSlice> slices, ByteBuffer content) {
         long size = content.remaining();
         for (int index = 0; index < SLICE_COUNT; index++) {
             int start = (int) (size * index / SLICE_COUNT);
@@ -39,7 +39,7 @@ final class SnapshotSlice {
     }
 
     /** Concatenates filled {@code slices}, and makes them views of the result to release their own memory. */
-    static ByteBuffer joinSlices(List<SnapshotSlice> slices) {
+    public static ByteBuffer joinSlices(List<SnapshotSlice> slices) {
         List<ByteBuffer> parts = slices.stream()
                 .map(slice -> Objects.requireNonNull(slice.bytes))
                 .toList();
@@ -51,14 +51,12 @@ final class SnapshotSlice {
     }
 
     /** Returns the membership at the snapshot, or null if the slice arrived in protocol version 1. */
-    @Nullable
-    Membership getMembership() {
+    public @Nullable Membership getMembership() {
         return membership;
     }
 
     /** Returns null while the snapshot is being serialized. */
-    @Nullable
-    ByteBuffer getBytes() {
+    public @Nullable ByteBuffer getBytes() {
         return bytes;
     }
 }

@@ -1,5 +1,10 @@
-package io.epochlog.raft;
+package io.epochlog.raft.peer;
 
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.SnapshotSlice;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
@@ -10,7 +15,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between voters. The sequence numbers are MicroRaft's, which a response copies from its request. */
-sealed interface PeerMessage {
+public sealed interface PeerMessage {
     /** Opens a connection. {@code endpoint} is where the sender listens. */
     @WireTag(1)
     record Hello(List<Integer> memberIds, Endpoint endpoint) implements PeerMessage {}
@@ -26,21 +31,21 @@ sealed interface PeerMessage {
             @Nullable UUID clusterId,
             @Since(2) @Nullable CatchUpState catchUpState)
             implements PeerMessage {
-        boolean isCaughtUp() {
+        public boolean isCaughtUp() {
             return catchUpState != null && catchUpState.caughtUp();
         }
 
         /** Returns whether the sender waits for its disk, either to catch up or because a write is hung. */
-        boolean isBlockedOnDisk() {
+        public boolean isBlockedOnDisk() {
             return syncing && catchUpState != null && !catchUpState.caughtUp();
         }
 
-        ProofVersions getProofVersions() {
+        public ProofVersions getProofVersions() {
             ProofVersions versions = catchUpState == null ? null : catchUpState.proofVersions();
             return versions == null ? ProofVersions.EMPTY : versions;
         }
 
-        int getFenceTerm() {
+        public int getFenceTerm() {
             return catchUpState == null ? 0 : catchUpState.fenceTerm();
         }
     }
@@ -51,7 +56,7 @@ sealed interface PeerMessage {
      * @param fenceTerm the term that the recipient must persist before its reports count, or 0
      * @param diskFlagged whether the sender's disk may have been empty or damaged since the sender last caught up
      * @param membership the last one in the sender's log, or the configured one if that log is empty
-     * @param proven see {@link LogProof}
+     * @param proven see {@code LogProof}
      * @param proofVersions null below protocol version 4
      */
     record CatchUpState(
@@ -74,7 +79,7 @@ sealed interface PeerMessage {
             int term,
             boolean granted,
             @Since(4) boolean rollbackPossible) implements PeerMessage {
-        BallotResult(boolean preVote, int term, boolean granted) {
+        public BallotResult(boolean preVote, int term, boolean granted) {
             this(preVote, term, granted, false);
         }
     }

@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import io.epochlog.runtime.network.Endpoint;
 import java.util.ArrayList;
@@ -13,13 +13,13 @@ import java.util.TreeSet;
  *
  * @param endpoints the voters, and the learners, which copy the log until the leader makes them voters
  */
-record Membership(Map<Integer, Endpoint> endpoints, List<Integer> voterIds) {
+public record Membership(Map<Integer, Endpoint> endpoints, List<Integer> voterIds) {
     /** The size from which a quorum can grow, and the largest one of feature version 1. */
-    static final int SMALL_SIZE = 3;
+    public static final int SMALL_SIZE = 3;
 
-    static final int LARGE_SIZE = 5;
+    public static final int LARGE_SIZE = 5;
 
-    Membership {
+    public Membership {
         endpoints = Collections.unmodifiableMap(new TreeMap<>(endpoints));
         voterIds = List.copyOf(new TreeSet<>(voterIds));
         if (voterIds.isEmpty()
@@ -30,39 +30,39 @@ record Membership(Map<Integer, Endpoint> endpoints, List<Integer> voterIds) {
         }
     }
 
-    static Membership createWithoutLearners(Map<Integer, Endpoint> voters) {
+    public static Membership createWithoutLearners(Map<Integer, Endpoint> voters) {
         return new Membership(voters, List.copyOf(voters.keySet()));
     }
 
-    List<Integer> listMemberIds() {
+    public List<Integer> listMemberIds() {
         return List.copyOf(endpoints.keySet());
     }
 
-    List<Integer> listLearnerIds() {
+    public List<Integer> listLearnerIds() {
         return endpoints.keySet().stream().filter(id -> !isVoter(id)).toList();
     }
 
-    boolean isVoter(int nodeId) {
+    public boolean isVoter(int nodeId) {
         return voterIds.contains(nodeId);
     }
 
-    boolean hasSameIds(Membership other) {
+    public boolean hasSameIds(Membership other) {
         return voterIds.equals(other.voterIds) && endpoints.keySet().equals(other.endpoints.keySet());
     }
 
     /** Returns whether there are five members, which implies feature version 2. */
-    boolean isLarge() {
+    public boolean isLarge() {
         return endpoints.size() > SMALL_SIZE;
     }
 
-    Membership replaceLearners(Map<Integer, Endpoint> learners) {
+    public Membership replaceLearners(Map<Integer, Endpoint> learners) {
         Map<Integer, Endpoint> members = new TreeMap<>(endpoints);
         members.keySet().retainAll(voterIds);
         members.putAll(learners);
         return new Membership(members, voterIds);
     }
 
-    Membership promoteFirstLearner() {
+    public Membership promoteFirstLearner() {
         List<Integer> promotedIds = new ArrayList<>(voterIds);
         promotedIds.add(listLearnerIds().getFirst());
         return new Membership(endpoints, promotedIds);

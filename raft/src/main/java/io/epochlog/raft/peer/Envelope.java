@@ -1,5 +1,6 @@
-package io.epochlog.raft;
+package io.epochlog.raft.peer;
 
+import io.epochlog.raft.common.RaftModels;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import java.nio.ByteBuffer;
@@ -12,12 +13,12 @@ import java.nio.ByteBuffer;
  * @param sentBytes bytes that the sender has sent to the recipient before this message
  * @param receivedBytes the total of such bytes, received or lost, that the sender acknowledges
  */
-record Envelope(
+public record Envelope(
         long senderIncarnation, long recipientIncarnation, long sentBytes, long receivedBytes, PeerMessage message) {
-    static final Codec<Envelope> CODEC = Codec.deriveFrom(Envelope.class);
+    public static final Codec<Envelope> CODEC = Codec.deriveFrom(Envelope.class);
 
     /** Decodes a private copy of {@code bytes}, or throws {@link MalformedDataException}. */
-    static Envelope decodeCopy(ByteBuffer bytes, int protocolVersion) {
+    public static Envelope decodeCopy(ByteBuffer bytes, int protocolVersion) {
         return CODEC.decode(RaftModels.copyBuffer(bytes), protocolVersion);
     }
 }

@@ -1,5 +1,11 @@
-package io.epochlog.raft;
+package io.epochlog.raft.store;
 
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.Snapshot;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
@@ -25,7 +31,7 @@ import java.util.function.Supplier;
  *
  * <p>The log thread writes one batch at a time, in order, with one sync. The snapshot thread writes snapshots.
  */
-final class AsyncStore implements RaftStore {
+public final class AsyncStore implements RaftStore {
     private static final long HUNG_WRITE_MS = 5_000;
 
     private final EventLoop loop;
@@ -50,7 +56,7 @@ final class AsyncStore implements RaftStore {
     private boolean proven;
     private ProofVersions proofVersions = ProofVersions.EMPTY;
 
-    AsyncStore(NodeRuntime runtime, QuorumConfig config) {
+    public AsyncStore(NodeRuntime runtime, QuorumConfig config) {
         loop = runtime.loop();
         logLoop = runtime.threads().startLoop("raft-log");
         snapshotLoop = runtime.threads().startLoop("raft-snapshot");
@@ -60,7 +66,7 @@ final class AsyncStore implements RaftStore {
         syncDuration = runtime.metrics().createHistogram("raft_sync_seconds", "Time to write and sync a batch");
     }
 
-    void recoverState(Consumer<RecoveredState> callback) {
+    public void recoverState(Consumer<RecoveredState> callback) {
         runOnDiskThread(logLoop, () -> {
             RecoveredState state = logFile.recoverState();
             boolean matchesProof = proof.verifyLog(state);
@@ -77,7 +83,7 @@ final class AsyncStore implements RaftStore {
     }
 
     /** Runs {@code task} once all earlier writes are durable: at once if they are, and always in call order. */
-    void runWhenDurable(Runnable task) {
+    public void runWhenDurable(Runnable task) {
         if (!hasPendingWrites() && waiters.isEmpty()) {
             task.run();
         } else {
@@ -86,43 +92,43 @@ final class AsyncStore implements RaftStore {
     }
 
     /** {@code listener} runs just before MicroRaft drops the entries through an index from memory. */
-    void setCompactionListener(LongConsumer listener) {
+    public void setCompactionListener(LongConsumer listener) {
         compactionListener = listener;
     }
 
-    boolean isWriteHung() {
+    public boolean isWriteHung() {
         return batchInProgress && loop.getMonotonicMs() - batchStartMs > HUNG_WRITE_MS;
     }
 
-    boolean hasPendingWrites() {
+    public boolean hasPendingWrites() {
         return durableWriteCount < queuedWriteCount;
     }
 
     /** {@code listener} receives each entry after its write is queued. */
-    void setEntryListener(Consumer<FileRecord.Entry> listener) {
+    public void setEntryListener(Consumer<FileRecord.Entry> listener) {
         entryListener = listener;
     }
 
     /** Returns the current term, whose write may be pending. */
-    int getTerm() {
+    public int getTerm() {
         return term;
     }
 
-    int getDurableTerm() {
+    public int getDurableTerm() {
         return durableTerm;
     }
 
-    void persistTerm(int newTerm) {
+    public void persistTerm(int newTerm) {
         term = newTerm;
         persistRecord(new FileRecord.Term(newTerm));
         runWhenDurable(() -> durableTerm = newTerm);
     }
 
-    boolean isPossiblyRestored() {
+    public boolean isPossiblyRestored() {
         return possiblyRestored;
     }
 
-    void clearRestore() {
+    public void clearRestore() {
         if (possiblyRestored) {
             possiblyRestored = false;
             queueWrite(logFile::clearRestore);
@@ -130,34 +136,34 @@ final class AsyncStore implements RaftStore {
     }
 
     /** R16: returns whether the log has lost nothing since this voter was last caught up. */
-    boolean isProven() {
+    public boolean isProven() {
         return proven;
     }
 
-    void setProven(boolean value) {
+    public void setProven(boolean value) {
         if (proven != value) {
             proven = value;
             queueWrite(() -> proof.setProven(value));
         }
     }
 
-    ProofVersions getProofVersions() {
+    public ProofVersions getProofVersions() {
         return proofVersions;
     }
 
-    void setProofVersions(ProofVersions value) {
+    public void setProofVersions(ProofVersions value) {
         if (!proofVersions.equals(value)) {
             proofVersions = value;
             queueWrite(() -> proof.setVersions(value));
         }
     }
 
-    void persistRecord(FileRecord record) {
+    public void persistRecord(FileRecord record) {
         queueWrite(() -> logFile.appendRecord(record));
     }
 
     /** Serializes and writes a snapshot of the local log. Later writes do not wait for it. */
-    void persistLocalSnapshot(Supplier<Snapshot> serializer, Consumer<Snapshot> serializationCallback) {
+    public void persistLocalSnapshot(Supplier<Snapshot> serializer, Consumer<Snapshot> serializationCallback) {
         runOnDiskThread(snapshotLoop, () -> {
             Snapshot snapshot = serializer.get();
             loop.execute(() -> serializationCallback.accept(snapshot));
@@ -167,7 +173,7 @@ final class AsyncStore implements RaftStore {
     }
 
     /** Writes a snapshot from the leader. It replaces the log, so later writes wait for it. */
-    void persistReceivedSnapshot(Snapshot snapshot) {
+    public void persistReceivedSnapshot(Snapshot snapshot) {
         pendingInstallCount++;
         queueWrite(() -> logFile.compactLog(snapshot.position()));
         runOnDiskThread(snapshotLoop, () -> {

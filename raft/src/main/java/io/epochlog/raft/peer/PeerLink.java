@@ -1,5 +1,7 @@
-package io.epochlog.raft;
+package io.epochlog.raft.peer;
 
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.QuorumConfig;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * at a time, so after the first message from a new process of the peer, no delayed message from an earlier process can
  * arrive. R13 depends on this.
  */
-final class PeerLink {
+public final class PeerLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
     private static final int WINDOW_BYTES = 8 * 1024 * 1024;
     private static final int CONGESTION_BYTES = 512 * 1024;
@@ -55,7 +57,7 @@ final class PeerLink {
     private int timeoutMultiplier = 1;
     private int unacknowledgedIntervalCount;
 
-    PeerLink(
+    public PeerLink(
             NodeRuntime runtime,
             QuorumConfig config,
             int peerId,
@@ -73,7 +75,7 @@ final class PeerLink {
     }
 
     /** Sends the heartbeat and replaces a closed or silent connection. Called once per heartbeat interval. */
-    void handleTick() {
+    public void handleTick() {
         unacknowledgedIntervalCount++;
         if (inbound == null) {
             reconnectPeer();
@@ -91,14 +93,14 @@ final class PeerLink {
     }
 
     /** Sends {@code message}, unless the window is full. Raft retransmits what is dropped. */
-    void sendMessage(PeerMessage message) {
+    public void sendMessage(PeerMessage message) {
         if (outbound != null && sentBytes - acknowledgedBytes < WINDOW_BYTES) {
             writeMessage(outbound, message);
         }
     }
 
     /** Sends the status. Behind a large message it would be late, so it then takes the other connection. */
-    void sendStatus() {
+    public void sendStatus() {
         if (sentBytes - acknowledgedBytes < CONGESTION_BYTES) {
             sendMessage(listener.createStatus());
         } else if (inbound != null) {
@@ -107,24 +109,24 @@ final class PeerLink {
     }
 
     /** Returns whether messages have recently passed in both directions. */
-    boolean isResponsive() {
+    public boolean isResponsive() {
         return established && unacknowledgedIntervalCount <= config.settings().missedHeartbeatLimit();
     }
 
     /** Returns the version that the peer negotiated, or 0 while it is not connected. */
-    int getProtocolVersion() {
+    public int getProtocolVersion() {
         return outbound == null ? 0 : outbound.getProtocolVersion();
     }
 
-    Endpoint getAdvertisedEndpoint() {
+    public Endpoint getAdvertisedEndpoint() {
         return advertisedEndpoint;
     }
 
-    String describeState() {
+    public String describeState() {
         return "controller " + peerId + " at " + endpoint + " (" + inboundState + ")";
     }
 
-    PeerListener acceptConnection(PeerConnection connection) {
+    public PeerListener acceptConnection(PeerConnection connection) {
         return new PeerListener() {
             @Override
             public void handleMessage(ByteBuffer bytes) {
@@ -282,7 +284,7 @@ final class PeerLink {
     }
 
     /** The local voter. */
-    interface Listener {
+    public interface Listener {
         List<Integer> listMemberIds();
 
         int getFeatureVersion();

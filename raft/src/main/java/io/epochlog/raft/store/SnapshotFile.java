@@ -1,5 +1,7 @@
-package io.epochlog.raft;
+package io.epochlog.raft.store;
 
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.Snapshot;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.RecordFile;
@@ -10,14 +12,14 @@ import java.util.List;
 import java.util.Optional;
 
 /** Reads and writes the one snapshot file, on a disk thread. */
-final class SnapshotFile {
-    static final String PATH = "raft/snapshot";
+public final class SnapshotFile {
+    public static final String PATH = "raft/snapshot";
 
     private static final int RECORD_BYTES = 1024 * 1024;
 
     private SnapshotFile() {}
 
-    static void writeSnapshot(Disk disk, Snapshot snapshot) throws IOException {
+    public static void writeSnapshot(Disk disk, Snapshot snapshot) throws IOException {
         ByteBuffer bytes = snapshot.bytes().slice();
         List<FileRecord> records = new ArrayList<>();
         records.add(new FileRecord.SnapshotStart(snapshot.position(), bytes.remaining()));

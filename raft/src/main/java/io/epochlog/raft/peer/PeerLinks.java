@@ -1,6 +1,7 @@
-package io.epochlog.raft;
+package io.epochlog.raft.peer;
 
-import io.epochlog.raft.PeerMessage.Status;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.peer.PeerMessage.Status;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The links to every controller that the configuration, the log or a peer has named, and their latest statuses. Confined
  * to the state thread.
  */
-final class PeerLinks {
+public final class PeerLinks {
     private final NodeRuntime runtime;
     private final QuorumConfig config;
     private final PeerLink.Listener listener;
@@ -29,7 +30,7 @@ final class PeerLinks {
 
     private long incarnation;
 
-    PeerLinks(NodeRuntime runtime, QuorumConfig config, PeerLink.Listener listener) {
+    public PeerLinks(NodeRuntime runtime, QuorumConfig config, PeerLink.Listener listener) {
         this.runtime = runtime;
         this.config = config;
         this.listener = listener;
@@ -38,13 +39,13 @@ final class PeerLinks {
     }
 
     /** Makes the peers regard this process as a new one. */
-    void changeIncarnation() {
+    public void changeIncarnation() {
         incarnation = runtime.random().nextLong(1, Long.MAX_VALUE);
         linksByPeerId.values().forEach(link -> link.changeIncarnation(incarnation));
     }
 
     /** Adds the missing links, which connect at the next tick. */
-    void addLinks(Map<Integer, Endpoint> endpoints) {
+    public void addLinks(Map<Integer, Endpoint> endpoints) {
         endpoints.forEach((nodeId, endpoint) -> {
             if (nodeId != config.localId() && !linksByPeerId.containsKey(nodeId)) {
                 linksByPeerId.put(nodeId, new PeerLink(runtime, config, nodeId, endpoint, incarnation, listener));
@@ -52,39 +53,38 @@ final class PeerLinks {
         });
     }
 
-    Set<Integer> getPeerIds() {
+    public Set<Integer> getPeerIds() {
         return linksByPeerId.keySet();
     }
 
-    PeerLink getLink(int peerId) {
+    public PeerLink getLink(int peerId) {
         return Objects.requireNonNull(linksByPeerId.get(peerId));
     }
 
-    void handleTick() {
+    public void handleTick() {
         linksByPeerId.values().forEach(PeerLink::handleTick);
     }
 
-    void broadcastStatus() {
+    public void broadcastStatus() {
         linksByPeerId.values().forEach(PeerLink::sendStatus);
     }
 
     /** Returns the previous status of the peer, or null. */
-    @Nullable
-    Status putStatus(int peerId, Status status) {
+    public @Nullable Status putStatus(int peerId, Status status) {
         return statusesByPeerId.put(peerId, status);
     }
 
-    void removeStatus(int peerId) {
+    public void removeStatus(int peerId) {
         statusesByPeerId.remove(peerId);
     }
 
     /** Returns whether the peer is responsive, and its latest status satisfies {@code condition}. */
-    boolean hasStatus(int peerId, Predicate<Status> condition) {
+    public boolean hasStatus(int peerId, Predicate<Status> condition) {
         Status status = statusesByPeerId.get(peerId);
         return status != null && getLink(peerId).isResponsive() && condition.test(status);
     }
 
-    PeerListener acceptConnection(PeerConnection connection) {
+    public PeerListener acceptConnection(PeerConnection connection) {
         PeerLink link = linksByPeerId.get(connection.getRemoteNodeId());
         if (link != null) {
             return link.acceptConnection(connection);

@@ -1,16 +1,23 @@
-package io.epochlog.raft;
+package io.epochlog.raft.peer;
 
-import static io.epochlog.raft.RaftModels.FACTORY;
-import static io.epochlog.raft.RaftModels.GROUP_ID;
+import static io.epochlog.raft.common.RaftModels.FACTORY;
+import static io.epochlog.raft.common.RaftModels.GROUP_ID;
 
-import io.epochlog.raft.PeerMessage.Append;
-import io.epochlog.raft.PeerMessage.AppendAccepted;
-import io.epochlog.raft.PeerMessage.AppendRejected;
-import io.epochlog.raft.PeerMessage.Ballot;
-import io.epochlog.raft.PeerMessage.BallotResult;
-import io.epochlog.raft.PeerMessage.ChunkRequest;
-import io.epochlog.raft.PeerMessage.Sequences;
-import io.epochlog.raft.PeerMessage.SnapshotOffer;
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.RaftModels;
+import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.raft.common.SnapshotSlice;
+import io.epochlog.raft.common.VoterId;
+import io.epochlog.raft.peer.PeerMessage.Append;
+import io.epochlog.raft.peer.PeerMessage.AppendAccepted;
+import io.epochlog.raft.peer.PeerMessage.AppendRejected;
+import io.epochlog.raft.peer.PeerMessage.Ballot;
+import io.epochlog.raft.peer.PeerMessage.BallotResult;
+import io.epochlog.raft.peer.PeerMessage.ChunkRequest;
+import io.epochlog.raft.peer.PeerMessage.Sequences;
+import io.epochlog.raft.peer.PeerMessage.SnapshotOffer;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -31,20 +38,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between {@link PeerMessage} and MicroRaft's messages. */
-final class MessageConverter {
+public final class MessageConverter {
     private final RaftGroupMembersView members;
     private final int maxBatchBytes;
     private final Membership initialMembership;
 
-    MessageConverter(RaftSettings settings, RaftGroupMembersView members, Membership initialMembership) {
+    public MessageConverter(RaftSettings settings, RaftGroupMembersView members, Membership initialMembership) {
         this.members = members;
         this.initialMembership = initialMembership;
         maxBatchBytes = settings.maxBatchBytes();
     }
 
     /** Returns null for a snapshot chunk that is not yet serialized. The leader offers the snapshot again later. */
-    @Nullable
-    PeerMessage toPeerMessage(RaftMessage message, long lastIndex) {
+    public @Nullable PeerMessage toPeerMessage(RaftMessage message, long lastIndex) {
         int term = message.getTerm();
         return switch (message) {
             case PreVoteRequest request ->
@@ -76,7 +82,7 @@ final class MessageConverter {
         };
     }
 
-    RaftMessage toRaftMessage(VoterId sender, PeerMessage message) {
+    public RaftMessage toRaftMessage(VoterId sender, PeerMessage message) {
         return switch (message) {
             case Ballot ballot -> toVoteRequest(sender, ballot);
             case BallotResult result

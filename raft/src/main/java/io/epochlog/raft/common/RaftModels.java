@@ -1,4 +1,4 @@
-package io.epochlog.raft;
+package io.epochlog.raft.common;
 
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -14,31 +14,31 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Converts between this module's records and MicroRaft's model objects. */
-final class RaftModels {
-    static final String GROUP_ID = "metadata";
-    static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+public final class RaftModels {
+    public static final String GROUP_ID = "metadata";
+    public static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 
     /** Opens a term or pads the log. Every other operation in the log is a {@link ByteBuffer} or a {@link Membership}. */
-    static final Object NO_OPERATION = "no operation";
+    public static final Object NO_OPERATION = "no operation";
 
     private RaftModels() {}
 
-    static ByteBuffer copyBuffer(ByteBuffer source) {
+    public static ByteBuffer copyBuffer(ByteBuffer source) {
         return ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
     }
 
-    static LogPosition getPosition(BaseLogEntry entry) {
+    public static LogPosition getPosition(BaseLogEntry entry) {
         return new LogPosition(entry.getTerm(), entry.getIndex());
     }
 
-    static FileRecord.Entry toRecord(LogEntry entry) {
+    public static FileRecord.Entry toRecord(LogEntry entry) {
         return new FileRecord.Entry(
                 getPosition(entry),
                 entry.getOperation() instanceof ByteBuffer payload ? payload : null,
                 entry.getOperation() instanceof Membership membership ? membership : null);
     }
 
-    static LogEntry toLogEntry(FileRecord.Entry record) {
+    public static LogEntry toLogEntry(FileRecord.Entry record) {
         return FACTORY.createLogEntryBuilder()
                 .setTerm(record.position().term())
                 .setIndex(record.position().index())
@@ -49,7 +49,7 @@ final class RaftModels {
                 .build();
     }
 
-    static SnapshotChunk createChunk(
+    public static SnapshotChunk createChunk(
             LogPosition position, int index, SnapshotSlice slice, RaftGroupMembersView members) {
         return FACTORY.createSnapshotChunkBuilder()
                 .setTerm(position.term())
@@ -62,7 +62,7 @@ final class RaftModels {
     }
 
     /** Returns MicroRaft's initial state: {@code recovered}, in {@code term}, whose vote is already cast. */
-    static RestoredRaftState createRestoredState(
+    public static RestoredRaftState createRestoredState(
             VoterId localId, RaftGroupMembersView members, RecoveredState recovered, int term) {
         LogPosition position = recovered.snapshot().position();
         List<SnapshotSlice> slices = SnapshotSlice.createEmptySlices(recovered.getSnapshotMembership());

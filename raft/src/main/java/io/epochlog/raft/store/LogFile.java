@@ -1,5 +1,11 @@
-package io.epochlog.raft;
+package io.epochlog.raft.store;
 
+import io.epochlog.raft.common.FileRecord;
+import io.epochlog.raft.common.LogPosition;
+import io.epochlog.raft.common.Membership;
+import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.Snapshot;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
@@ -25,9 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: {@code entries} are contiguous and follow {@code base}.
  */
-final class LogFile {
+public final class LogFile {
     static final String DIRECTORY = "raft";
-    static final String PATH = "raft/log";
+    public static final String PATH = "raft/log";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFile.class);
 
@@ -43,7 +49,7 @@ final class LogFile {
     private @Nullable UUID clusterId;
     private @Nullable RecordFile<FileRecord> file;
 
-    LogFile(Disk disk, QuorumConfig config) {
+    public LogFile(Disk disk, QuorumConfig config) {
         this.disk = disk;
         this.config = config;
         restoreMarker = new RestoreMarker(disk);
@@ -54,7 +60,7 @@ final class LogFile {
      * Reads the snapshot and the log, and keeps what is valid. The log is then written anew, because after a failed sync
      * the page cache can hold records that no later sync makes durable.
      */
-    RecoveredState recoverState() throws IOException {
+    public RecoveredState recoverState() throws IOException {
         disk.createDirectories(DIRECTORY);
         disk.syncDirectory("");
         disk.syncDirectory(DIRECTORY);
@@ -91,7 +97,7 @@ final class LogFile {
                 clusterId);
     }
 
-    void appendRecord(FileRecord record) throws IOException {
+    public void appendRecord(FileRecord record) throws IOException {
         applyRecord(record);
         if (record instanceof FileRecord.Version) {
             rewriteFile();
@@ -101,14 +107,14 @@ final class LogFile {
     }
 
     /** Removes entries. Deletion evidence: the durable snapshot at {@code snapshotPosition} covers or contradicts them. */
-    void compactLog(LogPosition snapshotPosition) throws IOException {
+    public void compactLog(LogPosition snapshotPosition) throws IOException {
         if (snapshotPosition.index() > base.index()) {
             moveBase(snapshotPosition);
             rewriteFile();
         }
     }
 
-    void sync() throws IOException {
+    public void sync() throws IOException {
         Objects.requireNonNull(file).sync();
         restoreMarker.recordSync();
     }
