@@ -14,9 +14,9 @@ import io.epochlog.replication.LocalReplicas;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
-import io.epochlog.storage.LogStore;
-import io.epochlog.storage.RepairPeers;
 import io.epochlog.storage.WalLogStore;
+import io.epochlog.storage.api.LogStore;
+import io.epochlog.storage.api.RepairPeers;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -6,8 +6,8 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.storage.ScrubSettings;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.ScrubSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.util.Map;
 
 /**

@@ -8,7 +8,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.storage.LogStore;
+import io.epochlog.storage.api.LogStore;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.slf4j.Logger;

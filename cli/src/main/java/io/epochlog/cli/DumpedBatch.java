@@ -1,9 +1,9 @@
 package io.epochlog.cli;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.RetryEvidence;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RetryEvidence;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.epochlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -6,7 +6,7 @@ import io.epochlog.replication.LeaderListener;
 import io.epochlog.replication.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Invariants;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

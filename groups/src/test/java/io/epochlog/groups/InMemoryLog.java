@@ -1,8 +1,8 @@
 package io.epochlog.groups;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.ReadPriority;
-import io.epochlog.storage.ReadResult;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.testkit.Simulation;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

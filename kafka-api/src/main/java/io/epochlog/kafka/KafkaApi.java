@@ -43,7 +43,7 @@ import io.epochlog.kafka.session.StartMode;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.LocalReplicas;
 import io.epochlog.runtime.node.NodeRuntime;
-import io.epochlog.storage.LogStore;
+import io.epochlog.storage.api.LogStore;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;

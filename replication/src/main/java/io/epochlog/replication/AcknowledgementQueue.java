@@ -1,7 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.replication.AppendResult.Status;
-import io.epochlog.storage.cache.Prefetch;
+import io.epochlog.storage.common.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

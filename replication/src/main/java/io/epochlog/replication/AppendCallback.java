@@ -1,7 +1,7 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.GapEvidence;
-import io.epochlog.storage.TimestampEvidence;
+import io.epochlog.storage.producer.GapEvidence;
+import io.epochlog.storage.producer.TimestampEvidence;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the components of an {@link AppendResult}, so that a caller that reuses its callback causes no allocation. */

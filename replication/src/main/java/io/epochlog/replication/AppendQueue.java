@@ -2,12 +2,12 @@ package io.epochlog.replication;
 
 import io.epochlog.replication.AppendResult.Status;
 import io.epochlog.replication.SequencePolicy.Decision;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.BatchMatch;
-import io.epochlog.storage.LogAccess;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.SequenceCheck;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.api.LogAccess;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.producer.SequenceCheck;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

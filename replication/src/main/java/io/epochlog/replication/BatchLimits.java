@@ -3,8 +3,8 @@ package io.epochlog.replication;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.replication.AppendResult.Status;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.RecordCursor;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RecordCursor;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

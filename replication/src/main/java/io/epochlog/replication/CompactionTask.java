@@ -3,7 +3,7 @@ package io.epochlog.replication;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.common.CompactionState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

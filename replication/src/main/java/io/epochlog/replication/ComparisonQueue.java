@@ -1,10 +1,10 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.BatchMatch;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.SequenceCheck;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.producer.SequenceCheck;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

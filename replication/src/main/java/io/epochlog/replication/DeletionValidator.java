@@ -7,9 +7,9 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.storage.EpochHistory;
-import io.epochlog.storage.LogSnapshot;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.epoch.EpochHistory;
+import io.epochlog.storage.snapshot.LogSnapshot;
 
 /**
  * Checks each field from a leader that makes a follower delete records, against the follower's own log and metadata.

@@ -2,9 +2,9 @@ package io.epochlog.replication;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.LogCompaction;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.LogCompaction;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

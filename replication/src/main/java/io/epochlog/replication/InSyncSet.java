@@ -7,7 +7,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.PartitionProposal;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

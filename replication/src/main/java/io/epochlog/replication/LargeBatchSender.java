@@ -3,7 +3,7 @@ package io.epochlog.replication;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.PeerConnection;
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.TopicConfig;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.LogCompaction;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.LogCompaction;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

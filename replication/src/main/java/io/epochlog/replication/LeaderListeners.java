@@ -1,6 +1,6 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.cache.Prefetch;
+import io.epochlog.storage.common.Prefetch;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;

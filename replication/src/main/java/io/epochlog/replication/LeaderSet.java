@@ -9,7 +9,7 @@ import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.runtime.CommitCycle;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.runtime.TokenBucket;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

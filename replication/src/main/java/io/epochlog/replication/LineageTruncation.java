@@ -2,8 +2,8 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.storage.LogSnapshot;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.snapshot.LogSnapshot;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

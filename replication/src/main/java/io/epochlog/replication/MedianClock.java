@@ -4,7 +4,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.replication.protocol.PartitionEntry;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 
 /**
  * A snapshot gives an offsets log its start before it holds the compaction's copy of the deleted records. Until it does, its high

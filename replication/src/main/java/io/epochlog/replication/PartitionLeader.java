@@ -3,7 +3,7 @@ package io.epochlog.replication;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

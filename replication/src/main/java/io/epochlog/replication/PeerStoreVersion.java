@@ -2,7 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.storage.LogStore;
+import io.epochlog.storage.api.LogStore;
 
 /**
  * Data from another broker can need a feature version whose finalization this broker's metadata still lacks. A store of the

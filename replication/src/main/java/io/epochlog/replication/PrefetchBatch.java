@@ -1,6 +1,6 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.cache.Prefetch;
+import io.epochlog.storage.common.Prefetch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -4,8 +4,8 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.EpochHistory;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.epoch.EpochHistory;
 
 /** R15: when an epoch history is pruned, and what is still known of a log whose epochs others have pruned. */
 final class PrunedEpochs {

@@ -1,7 +1,7 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.control.PartitionProposal;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.List;
 
 /** R8: a replica of a leaderless partition. Its log is frozen, and it reports its position once that is durable. */

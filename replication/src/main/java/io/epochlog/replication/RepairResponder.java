@@ -8,11 +8,11 @@ import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
-import io.epochlog.storage.LogStore;
-import io.epochlog.storage.ProducerBlocksRequest;
-import io.epochlog.storage.RangeCopy;
-import io.epochlog.storage.RangeRequest;
-import io.epochlog.storage.RepairSource;
+import io.epochlog.storage.api.LogStore;
+import io.epochlog.storage.api.ProducerBlocksRequest;
+import io.epochlog.storage.api.RangeCopy;
+import io.epochlog.storage.api.RangeRequest;
+import io.epochlog.storage.api.RepairSource;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

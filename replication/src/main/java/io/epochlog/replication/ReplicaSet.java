@@ -9,7 +9,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -8,7 +8,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
-import io.epochlog.storage.LogStore;
+import io.epochlog.storage.api.LogStore;
 
 /** What the roles of one broker incarnation share. */
 record ReplicationContext(

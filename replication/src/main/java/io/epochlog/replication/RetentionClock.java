@@ -4,7 +4,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.OptionalLong;
 
 /**

@@ -1,6 +1,6 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.producer.ProducerBatch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

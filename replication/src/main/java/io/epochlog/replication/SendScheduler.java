@@ -2,7 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.replication.protocol.ReusableResponse;
 import io.epochlog.runtime.TokenBucket;
-import io.epochlog.storage.CachedRun;
+import io.epochlog.storage.cache.CachedRun;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;

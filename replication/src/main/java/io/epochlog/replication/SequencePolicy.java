@@ -1,13 +1,13 @@
 package io.epochlog.replication;
 
 import io.epochlog.replication.AppendResult.Status;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.BatchMatch;
-import io.epochlog.storage.ProducerBatch;
-import io.epochlog.storage.RetryEvidence;
-import io.epochlog.storage.SequenceCheck;
-import io.epochlog.storage.TransactionBatches;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.producer.ProducerBatch;
+import io.epochlog.storage.producer.SequenceCheck;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RetryEvidence;
+import io.epochlog.storage.record.TransactionBatches;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.epochlog.replication;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.epoch.EpochHistory;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.epochlog.replication;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.BatchMatch;
+import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.epochlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.producer.ProducerBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.EpochHistory;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.epoch.EpochHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

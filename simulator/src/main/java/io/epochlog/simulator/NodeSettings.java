@@ -9,9 +9,9 @@ import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.storage.AdoptionSettings;
-import io.epochlog.storage.ScrubSettings;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.AdoptionSettings;
+import io.epochlog.storage.common.ScrubSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

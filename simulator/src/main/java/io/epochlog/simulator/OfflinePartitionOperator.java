@@ -4,7 +4,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.ReplicaChecker;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

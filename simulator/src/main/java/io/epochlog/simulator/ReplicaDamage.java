@@ -1,7 +1,7 @@
 package io.epochlog.simulator;
 
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.testkit.ReadFaults;
 import io.epochlog.testkit.SimulatedDisk;
 import java.nio.ByteBuffer;

@@ -4,7 +4,7 @@ import io.epochlog.broker.BrokerNode;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.node.NodeRuntime;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import org.jspecify.annotations.Nullable;
 
 /** One process of a broker. */

@@ -3,7 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,10 +2,10 @@ package io.epochlog.simulator;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.Simulation;
 import java.util.List;

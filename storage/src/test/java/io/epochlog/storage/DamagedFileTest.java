@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.common.AdoptionSettings;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.recovery.QuarantineWriter;
+import io.epochlog.storage.quarantine.QuarantineWriter;
 import io.epochlog.storage.segment.SegmentChunks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,8 +27,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
 /** Damage in extents and their references, and files that cannot be written or opened. */
-final class DamagedFileTest {
-    static final StorageSettings ADOPTING_SETTINGS = StorageSettings.TINY.withAdoption(AdoptionSettings.TINY);
+public final class DamagedFileTest {
+    public static final StorageSettings ADOPTING_SETTINGS = StorageSettings.TINY.withAdoption(AdoptionSettings.TINY);
 
     @Test
     void largestTimestampIsNotTakenFromTheBatchesBeforeADamagedOne() throws IOException {
@@ -232,7 +237,7 @@ final class DamagedFileTest {
                 fixture.getLog().findOffsetByTimestamp(TimestampLookup.MAX_TIMESTAMP, Long.MAX_VALUE, callback));
     }
 
-    static void eraseFirstReferences(StoreFixture fixture) throws IOException {
+    public static void eraseFirstReferences(StoreFixture fixture) throws IOException {
         String path = fixture.listFiles(".segment").getFirst();
         assertThat(SegmentChunks.hasReferences(fixture.disk.readFile(path))).isTrue();
         try (DiskFile file = fixture.disk.open(path)) {

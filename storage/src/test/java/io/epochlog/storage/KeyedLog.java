@@ -2,6 +2,10 @@ package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RetryEvidence;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,17 +18,17 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 
 /** Writes, compacts and reads the keyed records of a fixture's log. A record is written as {@code key=value}, and a tombstone as {@code key}. */
-record KeyedLog(StoreFixture fixture) {
-    PartitionLog getLog() {
+public record KeyedLog(StoreFixture fixture) {
+    public PartitionLog getLog() {
         return fixture.getLog();
     }
 
-    CompactionState getState() {
+    public CompactionState getState() {
         return getLog().getCompaction().getState();
     }
 
     /** Commits one batch per record. */
-    void commitRecords(String... records) {
+    public void commitRecords(String... records) {
         for (String record : records) {
             commitBatch(MemoryRecords.withRecords(Compression.NONE, parseRecords(record))
                     .buffer());
@@ -32,7 +36,7 @@ record KeyedLog(StoreFixture fixture) {
     }
 
     /** The timestamps are the offsets that the records get if they are committed next. */
-    SimpleRecord[] parseRecords(String... records) {
+    public SimpleRecord[] parseRecords(String... records) {
         return IntStream.range(0, records.length)
                 .mapToObj(index -> {
                     String[] fields = records[index].split("=", 2);
@@ -44,7 +48,7 @@ record KeyedLog(StoreFixture fixture) {
                 .toArray(SimpleRecord[]::new);
     }
 
-    void commitBatch(ByteBuffer batch) {
+    public void commitBatch(ByteBuffer batch) {
         PartitionLog log = getLog();
         if (log.getEndPosition().epoch() < 0) {
             log.startEpoch(1);
@@ -56,27 +60,27 @@ record KeyedLog(StoreFixture fixture) {
         log.advanceHighWatermark(log.getLogEndOffset());
     }
 
-    void raisePoint(long point) {
+    public void raisePoint(long point) {
         getLog().getCompaction().setState(getState().raisePoint(point));
     }
 
-    void compactLog() {
+    public void compactLog() {
         raisePoint(getLog().getLogEndOffset());
         awaitPasses();
     }
 
-    void expireTombstones() {
+    public void expireTombstones() {
         getLog().getCompaction().setState(getState().raiseHorizon(Long.MAX_VALUE));
         awaitPasses();
     }
 
-    void awaitPasses() {
+    public void awaitPasses() {
         fixture.waitUntil(() -> !getState().isPassDue());
         fixture.awaitDurable();
     }
 
     /** Returns each record as {@code offset:record}, or null if a read fails. Requires contiguous, intact batches. */
-    List<String> readRecords() {
+    public List<String> readRecords() {
         List<String> records = new ArrayList<>();
         long nextOffset = -1;
         for (ByteBuffer bytes : fixture.readLog(getLog())) {
@@ -97,7 +101,7 @@ record KeyedLog(StoreFixture fixture) {
     }
 
     /** Waits for repairs and passes. */
-    List<String> awaitRecords() {
+    public List<String> awaitRecords() {
         for (int attempt = 0; attempt < 300 && readRecords() == null; attempt++) {
             fixture.simulation.runForMs(100);
         }

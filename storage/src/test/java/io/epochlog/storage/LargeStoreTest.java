@@ -3,6 +3,12 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.AdoptionSettings;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.manifest.LogImage;
 import io.epochlog.testkit.AccessCounts;
 import java.io.IOException;

@@ -1,6 +1,9 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,13 @@ package io.epochlog.storage;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.storage.api.BatchCopy;
+import io.epochlog.storage.api.ProducerBlocksRequest;
+import io.epochlog.storage.api.RangeCopy;
+import io.epochlog.storage.api.RangeRequest;
+import io.epochlog.storage.api.RepairPeers;
+import io.epochlog.storage.api.RepairSource;
+import io.epochlog.storage.api.SnapshotCopy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;

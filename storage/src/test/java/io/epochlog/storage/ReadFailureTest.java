@@ -3,6 +3,9 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.producer.SequenceCheck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

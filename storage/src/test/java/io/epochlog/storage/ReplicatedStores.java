@@ -6,6 +6,14 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
+import io.epochlog.storage.api.ProducerBlocksRequest;
+import io.epochlog.storage.api.RangeCopy;
+import io.epochlog.storage.api.RangeRequest;
+import io.epochlog.storage.api.RepairPeers;
+import io.epochlog.storage.api.RepairSource;
+import io.epochlog.storage.api.SnapshotCopy;
+import io.epochlog.storage.common.ScrubSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,21 +26,21 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores with the same committed log on one simulation, which repair each other without a network. */
-final class ReplicatedStores {
-    final List<StoreFixture> stores = new ArrayList<>();
-    final List<ByteBuffer> batches = new ArrayList<>();
+public final class ReplicatedStores {
+    public final List<StoreFixture> stores = new ArrayList<>();
+    public final List<ByteBuffer> batches = new ArrayList<>();
 
     /** The indexes of the stores that the others consider dead. */
-    final Set<Integer> unreachableIndexes = new HashSet<>();
+    public final Set<Integer> unreachableIndexes = new HashSet<>();
 
     ScrubSettings scrubSettings = ScrubSettings.DEFAULTS;
-    boolean discardsSuffix;
+    public boolean discardsSuffix;
 
-    ReplicatedStores(long seed, int storeCount, StorageSettings settings) {
+    public ReplicatedStores(long seed, int storeCount, StorageSettings settings) {
         this(seed, storeCount, settings, FeatureVersion.LATEST);
     }
 
-    ReplicatedStores(long seed, int storeCount, StorageSettings settings, int featureVersion) {
+    public ReplicatedStores(long seed, int storeCount, StorageSettings settings, int featureVersion) {
         Simulation simulation = new Simulation(seed);
         for (int index = 0; index < storeCount; index++) {
             StoreFixture fixture = new StoreFixture(simulation, index, settings);
@@ -43,7 +51,7 @@ final class ReplicatedStores {
     }
 
     /** Returns three stores whose batches are only in segments, several to a chunk. */
-    static ReplicatedStores createCheckpointed(long seed, int batchCount) {
+    public static ReplicatedStores createCheckpointed(long seed, int batchCount) {
         ReplicatedStores replicas = new ReplicatedStores(seed, 3, StorageSettings.TINY);
         replicas.commitEpoch(1, batchCount / 2, 40);
         replicas.commitEpoch(2, batchCount, 40);
@@ -51,11 +59,11 @@ final class ReplicatedStores {
         return replicas;
     }
 
-    StoreFixture getStore(int index) {
+    public StoreFixture getStore(int index) {
         return stores.get(index);
     }
 
-    void commitEpoch(int epoch, long endOffset, int valueBytes) {
+    public void commitEpoch(int epoch, long endOffset, int valueBytes) {
         List<ByteBuffer> appended = List.of();
         for (StoreFixture fixture : stores) {
             appended = fixture.appendEpoch(epoch, endOffset, valueBytes);
@@ -65,17 +73,17 @@ final class ReplicatedStores {
         batches.addAll(appended);
     }
 
-    void evictCaches() {
+    public void evictCaches() {
         stores.forEach(StoreFixture::forceCheckpoint);
         restartAll();
     }
 
-    void restartAll() {
+    public void restartAll() {
         IntStream.range(0, stores.size()).forEach(this::restartStore);
     }
 
     /** Restarts the store after a power loss, with repairs and the scrub running. */
-    void restartStore(int index) {
+    public void restartStore(int index) {
         boolean wasReachable = unreachableIndexes.add(index);
         getStore(index).restartAfterPowerLoss();
         startRepairs(index);
@@ -92,10 +100,10 @@ final class ReplicatedStores {
     }
 
     /** A position in a file. */
-    record Location(String path, int position) {}
+    public record Location(String path, int position) {}
 
     /** Finds the stored bytes of a batch in the files that end in {@code suffix}. */
-    Location findBatch(int index, int offset, String suffix) throws IOException {
+    public Location findBatch(int index, int offset, String suffix) throws IOException {
         ByteBuffer batch = batches.get(offset);
         for (String path : getStore(index).listFiles(suffix)) {
             ByteBuffer content = getStore(index).disk.readFile(path);
@@ -109,28 +117,28 @@ final class ReplicatedStores {
     }
 
     /** Flips a bit, counted from the start of a batch in its segment. */
-    void flipBit(int index, int offset, int bitIndex) throws IOException {
+    public void flipBit(int index, int offset, int bitIndex) throws IOException {
         Location location = findBatch(index, offset, ".segment");
         getStore(index).disk.flipBit(location.path(), location.position() * 8L + bitIndex);
     }
 
     /** Flips two neighboring bits, which no checksum can locate. */
-    void flipTwoBits(int index, int offset, int bitIndex) throws IOException {
+    public void flipTwoBits(int index, int offset, int bitIndex) throws IOException {
         Location location = findBatch(index, offset, ".segment");
         getStore(index).disk.flipBit(location.path(), location.position() * 8L + bitIndex);
         getStore(index).disk.flipBit(location.path(), location.position() * 8L + (bitIndex ^ 1));
     }
 
-    RepairSource connectToStore(int ownIndex, int sourceIndex) {
+    public RepairSource connectToStore(int ownIndex, int sourceIndex) {
         return new Peers(ownIndex).findSource(sourceIndex);
     }
 
-    long countDamagedRanges(int index) {
+    public long countDamagedRanges(int index) {
         return getStore(index).node.getMetrics().readGauge("storage_damaged_ranges");
     }
 
     /** Reads the log until it is complete. Every attempt must return a prefix of the right batches. */
-    void awaitIntactLog(int index) {
+    public void awaitIntactLog(int index) {
         StoreFixture fixture = getStore(index);
         List<ByteBuffer> expected = batches.subList((int) fixture.getLog().getLogStartOffset(), batches.size());
         List<ByteBuffer> actual = List.of();
@@ -148,7 +156,7 @@ final class ReplicatedStores {
         assertThat(fixture.store.getDiskReport().allPartitionsDamaged()).isFalse();
     }
 
-    void awaitIntactLogs() {
+    public void awaitIntactLogs() {
         IntStream.range(0, stores.size()).forEach(this::awaitIntactLog);
     }
 

@@ -8,10 +8,17 @@ import io.epochlog.runtime.CpuSaturation;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.api.StorageListener;
 import io.epochlog.storage.cache.TailCache;
-import io.epochlog.storage.recovery.IdentityFiles;
-import io.epochlog.storage.recovery.StoreLoader;
-import io.epochlog.storage.wal.WalFile;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.file.IdentityFiles;
+import io.epochlog.storage.file.WalFile;
+import io.epochlog.storage.log.StoreLoader;
+import io.epochlog.storage.producer.SequenceCheck;
+import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.wal.WalFrames;
 import io.epochlog.storage.wal.WalReader;
 import io.epochlog.testkit.SimulatedDisk;
@@ -30,30 +37,30 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One store on a simulated node, with blocking forms of its asynchronous calls. */
-final class StoreFixture implements StorageListener {
+public final class StoreFixture implements StorageListener {
     static final UUID CLUSTER_ID = new UUID(7, 7);
-    static final PartitionId PARTITION = createPartitionId(0);
+    public static final PartitionId PARTITION = createPartitionId(0);
     static final long TIMEOUT_MS = 60_000;
 
-    final Simulation simulation;
-    final SimulatedNode node;
-    final SimulatedDisk disk;
-    final StorageSettings settings;
+    public final Simulation simulation;
+    public final SimulatedNode node;
+    public final SimulatedDisk disk;
+    public final StorageSettings settings;
     final Map<PartitionId, LogPosition> reportedPositions = new HashMap<>();
-    WalLogStore store;
-    EventLoop loop;
-    CpuSaturation cpuSaturation;
-    int damageEventCount;
+    public WalLogStore store;
+    public EventLoop loop;
+    public CpuSaturation cpuSaturation;
+    public int damageEventCount;
 
     /** {@link #openStore} raises the store to this version, as a broker does with its first metadata image. */
-    int featureVersion = FeatureVersion.LATEST;
+    public int featureVersion = FeatureVersion.LATEST;
 
     private long incarnation;
 
     /** Ends a blocking call whose process has crashed. */
-    static final class ProcessStoppedException extends RuntimeException {}
+    public static final class ProcessStoppedException extends RuntimeException {}
 
-    StoreFixture(long seed, StorageSettings settings) {
+    public StoreFixture(long seed, StorageSettings settings) {
         this(new Simulation(seed), 1, settings);
     }
 
@@ -64,18 +71,18 @@ final class StoreFixture implements StorageListener {
         disk = node.getDisk();
     }
 
-    static StoreFixture startStore(long seed) {
+    public static StoreFixture startStore(long seed) {
         return startStore(seed, FeatureVersion.LATEST);
     }
 
-    static StoreFixture startStore(long seed, int featureVersion) {
+    public static StoreFixture startStore(long seed, int featureVersion) {
         StoreFixture fixture = new StoreFixture(seed, StorageSettings.TINY);
         fixture.featureVersion = featureVersion;
         fixture.openStore();
         return fixture;
     }
 
-    static PartitionId createPartitionId(int index) {
+    public static PartitionId createPartitionId(int index) {
         return new PartitionId(new UUID(1, 2), index);
     }
 
@@ -84,7 +91,7 @@ final class StoreFixture implements StorageListener {
         damageEventCount++;
     }
 
-    void openStore() {
+    public void openStore() {
         NodeRuntime runtime = node.start();
         loop = runtime.loop();
         cpuSaturation = runtime.cpuSaturation();
@@ -99,33 +106,33 @@ final class StoreFixture implements StorageListener {
         store.raiseFeatureVersion(featureVersion);
     }
 
-    void restartAfterPowerLoss() {
+    public void restartAfterPowerLoss() {
         node.losePower();
         openStore();
     }
 
-    PartitionLog getLog() {
+    public PartitionLog getLog() {
         return observeLog(PARTITION);
     }
 
-    PartitionLog observeLog(PartitionId partitionId) {
+    public PartitionLog observeLog(PartitionId partitionId) {
         PartitionLog log = store.getOrCreateLog(partitionId);
         log.setDurabilityListener(() -> reportedPositions.put(partitionId, log.getDurablePosition()));
         return log;
     }
 
-    long getCount(String name) {
+    public long getCount(String name) {
         return node.getMetrics().getCount("storage_" + name + "_total");
     }
 
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         simulation.runUntil(() -> !node.isRunning() || condition.getAsBoolean(), TIMEOUT_MS);
         if (!node.isRunning()) {
             throw new ProcessStoppedException();
         }
     }
 
-    <T> T awaitResult(Consumer<Consumer<T>> call) {
+    public <T> T awaitResult(Consumer<Consumer<T>> call) {
         List<T> results = new ArrayList<>();
         call.accept(result -> {
             assertThat(results).as("earlier results of the same call").isEmpty();
@@ -136,20 +143,20 @@ final class StoreFixture implements StorageListener {
         return results.getFirst();
     }
 
-    void awaitCompletion(Consumer<Runnable> call) {
+    public void awaitCompletion(Consumer<Runnable> call) {
         this.<Boolean>awaitResult(callback -> call.accept(() -> callback.accept(true)));
     }
 
-    void awaitDurable() {
+    public void awaitDurable() {
         awaitCompletion(store::awaitDurable);
     }
 
-    void beginIncarnation() {
+    public void beginIncarnation() {
         awaitCompletion(done -> store.beginIncarnation(CLUSTER_ID, ++incarnation, store.getDiskReport(), done));
     }
 
     /** Checkpoints all changes so far, and waits for the deletion of unused files. */
-    void forceCheckpoint() {
+    public void forceCheckpoint() {
         waitUntil(() -> !store.isBacklogged());
         store.getOrCreateLog(createPartitionId(-1));
         store.deleteLog(createPartitionId(-1));
@@ -158,13 +165,13 @@ final class StoreFixture implements StorageListener {
     }
 
     /** Checkpoints and restarts, so that nothing is in the tail cache. */
-    void evictCache() {
+    public void evictCache() {
         forceCheckpoint();
         restartAfterPowerLoss();
     }
 
     /** Starts an epoch and appends one-record batches up to {@code endOffset}. */
-    List<ByteBuffer> appendEpoch(int epoch, long endOffset, int valueBytes) {
+    public List<ByteBuffer> appendEpoch(int epoch, long endOffset, int valueBytes) {
         PartitionLog log = getLog();
         log.startEpoch(epoch);
         List<ByteBuffer> batches = new ArrayList<>();
@@ -176,7 +183,7 @@ final class StoreFixture implements StorageListener {
     }
 
     /** Returns the batches from the log start to the log end, or to the first that is unreadable. */
-    List<ByteBuffer> readLog(PartitionLog log) {
+    public List<ByteBuffer> readLog(PartitionLog log) {
         List<ByteBuffer> batches = new ArrayList<>();
         for (long offset = log.getLogStartOffset(); offset < log.getLogEndOffset(); ) {
             ByteBuffer result = readFrom(log, offset).getBatchesOrEmpty();
@@ -189,13 +196,14 @@ final class StoreFixture implements StorageListener {
         return batches;
     }
 
-    ReadResult readFrom(PartitionLog log, long offset) {
+    public ReadResult readFrom(PartitionLog log, long offset) {
         return awaitResult(
                 callback -> log.read(offset, log.getLogEndOffset(), 1 << 16, ReadPriority.CONSUMER, callback));
     }
 
     /** Checks a sequence as a leader does, loading the producer if necessary. */
-    SequenceCheck checkSequence(PartitionLog log, long producerId, int epoch, int firstSequence, int recordCount) {
+    public SequenceCheck checkSequence(
+            PartitionLog log, long producerId, int epoch, int firstSequence, int recordCount) {
         Supplier<SequenceCheck> check = () -> log.checkSequence(producerId, (short) epoch, firstSequence, recordCount);
         SequenceCheck result = check.get();
         return result instanceof SequenceCheck.NotLoaded
@@ -204,7 +212,7 @@ final class StoreFixture implements StorageListener {
     }
 
     /** Returns the WAL file that holds {@code address}. */
-    WalFile findWalFile(long address) {
+    public WalFile findWalFile(long address) {
         try {
             return new WalReader(disk, 0, new TailCache(disk, settings, 0))
                     .getFiles().stream()
@@ -224,7 +232,7 @@ final class StoreFixture implements StorageListener {
     }
 
     /** R14: requires that damage was found, and that it changes neither the disk report nor the end of the log. */
-    void assertDamageStaysInPlace() {
+    public void assertDamageStaysInPlace() {
         LogPosition end = getLog().getEndPosition();
         assertThat(getCount("damage_detections")).isPositive();
         assertThat(store.getDiskReport().damagedPartitions()).isEmpty();
@@ -233,12 +241,12 @@ final class StoreFixture implements StorageListener {
         assertThat(getLog().getEndPosition()).isEqualTo(end);
     }
 
-    List<String> listFiles(String suffix) {
+    public List<String> listFiles(String suffix) {
         return disk.listFiles("").stream().filter(path -> path.endsWith(suffix)).toList();
     }
 
     /** Returns the directory as a start-up would find it. */
-    StoreLoader loadDirectory() {
+    public StoreLoader loadDirectory() {
         try {
             return new StoreLoader(disk, IdentityFiles.readIdentity(disk), settings);
         } catch (IOException e) {

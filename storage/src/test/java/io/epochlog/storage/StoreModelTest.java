@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.storage.common.AdoptionSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.Map;
 import java.util.TreeMap;

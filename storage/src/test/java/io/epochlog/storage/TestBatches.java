@@ -1,5 +1,7 @@
 package io.epochlog.storage;
 
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,18 +11,18 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Builds record batches with Kafka's encoder. */
-final class TestBatches {
-    static final long APPEND_TIME_MS = 1_800_000_000_000L;
+public final class TestBatches {
+    public static final long APPEND_TIME_MS = 1_800_000_000_000L;
 
     private TestBatches() {}
 
     /** The producer fields of a batch. */
-    record Sequence(long producerId, int producerEpoch, int firstSequence) {
-        static final Sequence NONE = new Sequence(-1, -1, -1);
+    public record Sequence(long producerId, int producerEpoch, int firstSequence) {
+        public static final Sequence NONE = new Sequence(-1, -1, -1);
     }
 
     /** Returns a batch with one record for each timestamp, whose values depend on offset and epoch. */
-    static ByteBuffer createBatch(
+    public static ByteBuffer createBatch(
             long baseOffset,
             int leaderEpoch,
             Sequence sequence,
@@ -46,7 +48,7 @@ final class TestBatches {
     }
 
     /** Appends one uncompressed batch and returns it. */
-    static ByteBuffer appendBatch(PartitionLog log, Sequence sequence, int recordCount, int valueBytes) {
+    public static ByteBuffer appendBatch(PartitionLog log, Sequence sequence, int recordCount, int valueBytes) {
         ByteBuffer batch = createBatch(
                 log.getLogEndOffset(),
                 log.getEndPosition().epoch(),
@@ -58,7 +60,7 @@ final class TestBatches {
         return batch;
     }
 
-    static List<ByteBuffer> splitBatches(ByteBuffer batches) {
+    public static List<ByteBuffer> splitBatches(ByteBuffer batches) {
         List<ByteBuffer> result = new ArrayList<>();
         for (int position = batches.position();
                 position < batches.limit();

@@ -2,8 +2,8 @@ package io.epochlog.cli.operator;
 
 import io.epochlog.cli.operator.RemovedBatch.Outcome;
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.epoch.EpochEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

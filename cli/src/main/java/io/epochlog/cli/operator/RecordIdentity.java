@@ -1,6 +1,6 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

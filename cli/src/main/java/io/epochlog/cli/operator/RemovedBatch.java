@@ -1,8 +1,8 @@
 package io.epochlog.cli.operator;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.RetryEvidence;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RetryEvidence;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.record.internal.MemoryRecords;

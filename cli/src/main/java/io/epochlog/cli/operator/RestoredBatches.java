@@ -1,6 +1,6 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

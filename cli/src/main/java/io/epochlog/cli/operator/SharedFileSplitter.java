@@ -1,7 +1,7 @@
 package io.epochlog.cli.operator;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.QuarantineReader;
+import io.epochlog.storage.quarantine.QuarantineReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

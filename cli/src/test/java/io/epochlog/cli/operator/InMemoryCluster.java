@@ -14,7 +14,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.epoch.EpochEntry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

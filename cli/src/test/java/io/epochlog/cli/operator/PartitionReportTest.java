@@ -3,7 +3,7 @@ package io.epochlog.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.OutputOptions;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.epoch.EpochEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

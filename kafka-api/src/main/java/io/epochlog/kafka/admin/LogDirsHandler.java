@@ -6,7 +6,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.PartitionLeader;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.replication.PartitionLeader;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;

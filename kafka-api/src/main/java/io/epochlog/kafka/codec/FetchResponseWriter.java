@@ -1,7 +1,7 @@
 package io.epochlog.kafka.codec;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.codec;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.RecordCursor;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RecordCursor;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.ApiKeys;
 

@@ -1,8 +1,8 @@
 package io.epochlog.kafka.fetch;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.TransactionBatches;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.kafka.session.MemoryBudget;
 import io.epochlog.runtime.MemoryAccount;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.ReadResult;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;

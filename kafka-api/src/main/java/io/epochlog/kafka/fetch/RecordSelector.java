@@ -2,7 +2,7 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Prefetchable;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.QuarantineDirectory;
+import io.epochlog.storage.api.QuarantineDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

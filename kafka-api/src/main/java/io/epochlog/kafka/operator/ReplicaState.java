@@ -2,7 +2,7 @@ package io.epochlog.kafka.operator;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.epoch.EpochEntry;
 import java.util.List;
 
 /** One broker's replica of a partition. */

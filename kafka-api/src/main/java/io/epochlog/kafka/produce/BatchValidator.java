@@ -1,10 +1,10 @@
 package io.epochlog.kafka.produce;
 
 import io.epochlog.replication.RecordSummary;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;

@@ -3,7 +3,7 @@ package io.epochlog.kafka.produce;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendResult;
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

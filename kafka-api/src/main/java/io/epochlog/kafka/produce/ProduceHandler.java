@@ -8,7 +8,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.InPlaceHandler;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;

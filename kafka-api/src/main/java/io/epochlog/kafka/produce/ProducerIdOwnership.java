@@ -10,7 +10,7 @@ import io.epochlog.metadata.ProducerIdOwners;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

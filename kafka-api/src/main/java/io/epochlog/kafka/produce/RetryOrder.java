@@ -2,7 +2,7 @@ package io.epochlog.kafka.produce;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.producer.ProducerBatch;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -11,7 +11,7 @@ import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
-import io.epochlog.storage.LogStore;
+import io.epochlog.storage.api.LogStore;
 import java.util.function.Consumer;
 
 /** What the request handlers share. Except for {@code settings}, everything is confined to the state thread. */

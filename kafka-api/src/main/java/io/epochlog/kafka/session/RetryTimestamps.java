@@ -1,6 +1,6 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.storage.TimestampEvidence;
+import io.epochlog.storage.producer.TimestampEvidence;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

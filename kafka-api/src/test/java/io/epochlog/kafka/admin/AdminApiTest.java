@@ -16,7 +16,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.epoch.EpochEntry;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.ElectionType;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.ProducerBatch;
+import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
 import java.util.UUID;

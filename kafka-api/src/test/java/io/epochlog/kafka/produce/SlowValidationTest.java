@@ -8,7 +8,7 @@ import io.epochlog.kafka.TestCluster;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.AppendResult;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

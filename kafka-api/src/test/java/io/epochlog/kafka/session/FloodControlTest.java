@@ -9,7 +9,7 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.security.QuotaEntity;
 import io.epochlog.runtime.BatchingDelay;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.InMemoryMetrics;
 import java.util.List;
 import java.util.Map;

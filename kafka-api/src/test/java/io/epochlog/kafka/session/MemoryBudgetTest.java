@@ -6,7 +6,7 @@ import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.Topic;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -2,7 +2,7 @@ package io.epochlog.kafka.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.storage.TimestampEvidence;
+import io.epochlog.storage.producer.TimestampEvidence;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -5,7 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.common.CompactionState;
 import java.util.List;
 
 /**

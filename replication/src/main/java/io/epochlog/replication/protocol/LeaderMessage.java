@@ -4,7 +4,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.CompactionState;
+import io.epochlog.storage.common.CompactionState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;

@@ -3,8 +3,8 @@ package io.epochlog.replication.protocol;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.ProducerBlocksRequest;
-import io.epochlog.storage.RangeRequest;
+import io.epochlog.storage.api.ProducerBlocksRequest;
+import io.epochlog.storage.api.RangeRequest;
 
 /** R14: the only message that a damaged replica sends on a repair connection. One {@link RepairResponse} answers it. */
 public sealed interface RepairRequest {

@@ -2,8 +2,8 @@ package io.epochlog.replication.protocol;
 
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
-import io.epochlog.storage.RangeCopy;
-import io.epochlog.storage.SnapshotCopy;
+import io.epochlog.storage.api.RangeCopy;
+import io.epochlog.storage.api.SnapshotCopy;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

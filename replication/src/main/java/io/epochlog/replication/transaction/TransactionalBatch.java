@@ -1,7 +1,7 @@
 package io.epochlog.replication.transaction;
 
 import io.epochlog.replication.AppendCallback;
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,6 +1,6 @@
 package io.epochlog.server.os;
 
-import io.epochlog.storage.CompressionCodecs;
+import io.epochlog.storage.record.CompressionCodecs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

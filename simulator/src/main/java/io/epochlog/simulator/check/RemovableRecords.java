@@ -1,8 +1,8 @@
 package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,11 +2,11 @@ package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.simulator.PromiseViolation;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.EpochHistory;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.QuarantineReader;
-import io.epochlog.storage.RetryEvidence;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.epoch.EpochHistory;
+import io.epochlog.storage.quarantine.QuarantineReader;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RetryEvidence;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.epochlog.simulator.mutation;
 
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
 import io.epochlog.testkit.mutation.Patch;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -103,8 +103,8 @@ enum Mutation {
             "controller.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
             (code, _) -> code.pop().lconst_0())),
     R14_DAMAGE_CUTS_LOG(
-            Patch.overrideResult("storage.log.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
-            Patch.overrideResult("storage.log.LogRewriter#discardDamagedSuffix -> isRangeRepairEnabled", false)),
+            Patch.overrideResult("storage.checkpoint.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
+            Patch.overrideResult("storage.partition.LogRewriter#discardDamagedSuffix -> isRangeRepairEnabled", false)),
     DELETED_FILES_ARE_NOT_RESTORED(
             Patch.replaceCall("broker.BrokerNode#start -> startFileMonitors", (code, _) -> code.pop())),
     UNREADABLE_RAFT_LOG_STOPS_THE_START(
@@ -168,7 +168,7 @@ enum Mutation {
                             .invokestatic(
                                     ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true))),
     STORED_ABORTS_ARE_OMITTED(
-            "transaction", Patch.overrideResult("storage.transaction.AbortSearch#applyOutcome -> aborted", false)),
+            "transaction", Patch.overrideResult("storage.partition.AbortSearch#applyOutcome -> aborted", false)),
     FETCH_PASSES_STABLE_OFFSET(
             "transaction",
             Patch.renameCall("kafka.fetch.FetchCursor#getEndOffset -> getStableOffset", "getHighWatermark")),
@@ -203,7 +203,7 @@ enum Mutation {
     COMPACTION_DROPS_PRODUCER_HEADERS(
             "P4", Patch.overrideResult("storage.compaction.BatchFilter#filterBatch -> containsBatch", false)),
     COMPACTION_STATE_IS_IGNORED_BY_REPAIRS(
-            "compaction", Patch.overrideResult("storage.maintenance.RepairAdmission#admitCopy -> isEmpty", true)),
+            "compaction", Patch.overrideResult("storage.repair.RepairAdmission#admitCopy -> isEmpty", true)),
     /** Each of the two rules alone protects a replica that was only away. */
     COMPACTION_HORIZON_PASSES_ABSENT_REPLICA(
             "superseded, deleted or aborted",

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.NodeSettings;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;

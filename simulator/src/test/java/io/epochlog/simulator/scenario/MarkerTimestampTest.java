@@ -3,7 +3,7 @@ package io.epochlog.simulator.scenario;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.snapshot.LogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

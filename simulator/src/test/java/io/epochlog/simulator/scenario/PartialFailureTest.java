@@ -16,7 +16,7 @@ import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.SupersededFollower;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedNetwork;
 import java.io.IOException;
 import java.util.Collections;

@@ -9,7 +9,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.ReplicationSettings;
 import io.epochlog.simulator.NodeSettings;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

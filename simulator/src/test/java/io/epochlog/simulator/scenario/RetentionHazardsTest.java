@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.SimulatedCluster;
-import io.epochlog.storage.AppendTime;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.ReadPriority;
-import io.epochlog.storage.ReadResult;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.AppendTime;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.NodeSettings;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -12,7 +12,7 @@ import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.client.TransactionRequests;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -12,7 +12,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.ReadCommittedActor;
 import io.epochlog.simulator.client.TransactionRequests;
-import io.epochlog.storage.BatchHeader;
+import io.epochlog.storage.record.BatchHeader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

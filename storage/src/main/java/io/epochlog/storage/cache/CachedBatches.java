@@ -1,14 +1,13 @@
 package io.epochlog.storage.cache;
 
-import io.epochlog.storage.AppendTime;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.CachedRun;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.ProducerBatch;
-import io.epochlog.storage.Search;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.common.AppendTime;
+import io.epochlog.storage.common.Prefetch;
+import io.epochlog.storage.common.RetentionMark;
+import io.epochlog.storage.common.Search;
+import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.ProducerEntry;
-import io.epochlog.storage.segment.RetentionMark;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -195,7 +194,7 @@ public final class CachedBatches {
         }
     }
 
-    /** Implements {@link PartitionLog#measureCached}. */
+    /** Implements {@code PartitionLog.measureCached}. */
     public int measureBatches(CacheView view, long offset, long limitOffset, int maxBytes) {
         int firstIndex = findIndex(offset);
         if (!isInView(view, firstIndex, offset)) {
@@ -205,7 +204,7 @@ public final class CachedBatches {
                 (getCumulativeBytes(findEndIndex(firstIndex, limitOffset, maxBytes)) - getCumulativeBytes(firstIndex));
     }
 
-    /** Implements {@link PartitionLog#copyCached}. */
+    /** Implements {@code PartitionLog.copyCached}. */
     public long transferBatches(CacheView view, long offset, int totalBytes, ByteBuffer target) {
         int index = findIndex(offset);
         int endPosition = target.position() + totalBytes;
@@ -218,7 +217,7 @@ public final class CachedBatches {
         return getBaseOffset(index);
     }
 
-    /** Implements {@link PartitionLog#findCachedRun}. */
+    /** Implements {@code PartitionLog.findCachedRun}. */
     public boolean findRun(CacheView view, long offset, long limitOffset, int maxBytes, CachedRun run) {
         int firstIndex = findIndex(offset);
         if (!isInView(view, firstIndex, offset)) {

@@ -1,7 +1,7 @@
 package io.epochlog.storage.cache;
 
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.StorageSettings;
+import io.epochlog.storage.common.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,15 @@
 package io.epochlog.storage.compaction;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.FillerBatches;
-import io.epochlog.storage.GapBatches;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
-import io.epochlog.storage.RetryEvidence;
-import io.epochlog.storage.TransactionBatches;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.producer.RecordDigests;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.FillerBatches;
+import io.epochlog.storage.record.GapBatches;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.storage.record.RetryEvidence;
+import io.epochlog.storage.record.TransactionBatches;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

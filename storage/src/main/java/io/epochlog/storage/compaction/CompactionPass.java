@@ -1,17 +1,17 @@
 package io.epochlog.storage.compaction;
 
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.BatchCopy;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.LogTransactions;
-import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.api.BatchCopy;
+import io.epochlog.storage.api.LogTransactions;
+import io.epochlog.storage.checkpoint.ProducerFiles;
+import io.epochlog.storage.checkpoint.StoreJournal;
+import io.epochlog.storage.common.CompactionState;
+import io.epochlog.storage.common.OffsetRange;
+import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.log.LogReplacement;
 import io.epochlog.storage.log.LogState;
-import io.epochlog.storage.log.StoreContext;
-import io.epochlog.storage.log.StoreJournal;
-import io.epochlog.storage.maintenance.LogReplacement;
-import io.epochlog.storage.producer.ProducerFiles;
+import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.segment.Segment;
-import io.epochlog.storage.segment.StoredLog;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,12 +2,12 @@ package io.epochlog.storage.compaction;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Timer;
-import io.epochlog.storage.PartitionLog;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.checkpoint.StoreJournal;
+import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.log.LogState;
-import io.epochlog.storage.log.StoreContext;
-import io.epochlog.storage.log.StoreJournal;
-import io.epochlog.storage.maintenance.RepairScheduler;
-import io.epochlog.storage.recovery.StartupVerifier;
+import io.epochlog.storage.repair.RepairScheduler;
+import io.epochlog.storage.scrub.StartupVerifier;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

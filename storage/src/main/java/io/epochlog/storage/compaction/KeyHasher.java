@@ -1,8 +1,8 @@
 package io.epochlog.storage.compaction;
 
-import io.epochlog.storage.Digests;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.common.Digests;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.zip.CRC32C;

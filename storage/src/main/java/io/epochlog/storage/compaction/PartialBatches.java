@@ -1,9 +1,9 @@
 package io.epochlog.storage.compaction;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.CompressionCodecs;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RetryEvidence;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.CompressionCodecs;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RetryEvidence;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,10 +1,10 @@
 package io.epochlog.storage.compaction;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.EpochHistory;
-import io.epochlog.storage.RetryEvidence;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.producer.RetryWindow;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RetryEvidence;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

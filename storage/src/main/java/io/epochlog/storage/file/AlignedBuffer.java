@@ -1,6 +1,7 @@
 package io.epochlog.storage.file;
 
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.common.FileIo;
 import java.nio.ByteBuffer;
 
 /** A reusable buffer for direct I/O that grows on demand. Confined to one thread. */

@@ -4,7 +4,8 @@ import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

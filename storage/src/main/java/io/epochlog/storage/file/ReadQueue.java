@@ -2,7 +2,8 @@ package io.epochlog.storage.file;
 
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
-import io.epochlog.storage.ReadPriority;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.TransientReadException;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public final class ReadQueue {
 
     private record WaitingRead(long deadlineMs, long sequence, Runnable task) {}
 
-    ReadQueue(EventLoop thread, long retryDelayMs, Metrics.Counter transientFailures) {
+    public ReadQueue(EventLoop thread, long retryDelayMs, Metrics.Counter transientFailures) {
         this.thread = thread;
         this.retryDelayMs = retryDelayMs;
         this.transientFailures = transientFailures;
@@ -42,7 +43,7 @@ public final class ReadQueue {
     }
 
     /** Runs {@code task} on the reader thread once all reads submitted so far have completed. */
-    void executeAfterReads(Runnable task) {
+    public void executeAfterReads(Runnable task) {
         // No earlier read has a later deadline than a new one of the lowest priority.
         enqueueTask(ReadPriority.SCRUB, () -> executeAfterRetries(task));
     }

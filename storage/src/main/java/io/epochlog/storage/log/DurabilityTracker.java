@@ -1,7 +1,7 @@
 package io.epochlog.storage.log;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.storage.cache.Prefetch;
+import io.epochlog.storage.common.Prefetch;
 import io.epochlog.storage.wal.WalWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One log's durable position, from its end position in each WAL frame that is not yet synced. Without a listener it is
  * computed on demand, so that a follower's log is not touched again when a frame completes. Confined to the state thread.
  */
-final class DurabilityTracker implements Runnable {
+public final class DurabilityTracker implements Runnable {
     private static final int FRAME_SEQUENCE = 0;
     private static final int EPOCH = 1;
     private static final int OFFSET = 2;
@@ -27,14 +27,14 @@ final class DurabilityTracker implements Runnable {
 
     private int pendingLength;
 
-    DurabilityTracker(WalWriter wal, LogState log) {
+    public DurabilityTracker(WalWriter wal, LogState log) {
         this.wal = wal;
         this.log = log;
         durableEpoch = log.getEndPosition().epoch();
         durableOffset = log.getLogEndOffset();
     }
 
-    void setListener(@Nullable Runnable newListener) {
+    public void setListener(@Nullable Runnable newListener) {
         listener = newListener;
         applyDurableFrames();
         for (int base = 0; base < pendingLength; base += FIELD_COUNT) {
@@ -42,18 +42,18 @@ final class DurabilityTracker implements Runnable {
         }
     }
 
-    LogPosition getDurablePosition() {
+    public LogPosition getDurablePosition() {
         applyDurableFrames();
         return new LogPosition(durableEpoch, durableOffset);
     }
 
     /** Returns the same instance each time, for {@link Prefetch}. */
-    Object getPendingPositions() {
+    public Object getPendingPositions() {
         return pending;
     }
 
     /** Records that the last WAL entry brought the log to its current end position. */
-    void recordEndPosition() {
+    public void recordEndPosition() {
         applyDurableFrames();
         long sequence = wal.getLastSequence();
         if (pendingLength == 0 || pending[pendingLength - FIELD_COUNT + FRAME_SEQUENCE] != sequence) {
@@ -67,7 +67,7 @@ final class DurabilityTracker implements Runnable {
     }
 
     /** R1: no write from before a truncation makes anything past {@code limit} durable. */
-    void limitPositions(LogPosition limit) {
+    public void limitPositions(LogPosition limit) {
         if (getDurablePosition().compareTo(limit) > 0) {
             durableEpoch = limit.epoch();
             durableOffset = limit.offset();

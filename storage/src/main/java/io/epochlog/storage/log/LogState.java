@@ -3,20 +3,18 @@ package io.epochlog.storage.log;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Invariants;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.EpochHistory;
-import io.epochlog.storage.LogSnapshot;
-import io.epochlog.storage.PartitionLog;
-import io.epochlog.storage.Search;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.cache.CacheView;
 import io.epochlog.storage.cache.CachedBatches;
-import io.epochlog.storage.maintenance.LogReplacement;
+import io.epochlog.storage.common.CompactionState;
+import io.epochlog.storage.common.RetentionMark;
+import io.epochlog.storage.common.Search;
+import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.manifest.LogImage;
-import io.epochlog.storage.producer.ClockJumpTracker;
-import io.epochlog.storage.producer.ProducerRun;
-import io.epochlog.storage.segment.RetentionMark;
-import io.epochlog.storage.segment.StoredLog;
+import io.epochlog.storage.reader.StoredLog;
+import io.epochlog.storage.record.TransactionBatches;
+import io.epochlog.storage.snapshot.LogSnapshot;
+import io.epochlog.storage.snapshot.ProducerRun;
 import io.epochlog.storage.transaction.TransactionEvent;
 import io.epochlog.storage.transaction.TransactionImage;
 import io.epochlog.storage.transaction.TransactionTable;
@@ -82,7 +80,7 @@ public final class LogState {
         return maxTimestampAheadMs;
     }
 
-    void setMaxTimestampAheadMs(long aheadMs) {
+    public void setMaxTimestampAheadMs(long aheadMs) {
         maxTimestampAheadMs = aheadMs;
     }
 
@@ -123,8 +121,7 @@ public final class LogState {
         compactionListener = listener;
     }
 
-    @Nullable
-    Runnable findCompactionListener() {
+    public @Nullable Runnable findCompactionListener() {
         return compactionListener;
     }
 
@@ -181,7 +178,7 @@ public final class LogState {
         return deleted;
     }
 
-    void checkNotDeleted() {
+    public void checkNotDeleted() {
         if (deleted) {
             throw new IllegalStateException("the log of partition=" + partitionId + " is deleted");
         }
@@ -276,7 +273,7 @@ public final class LogState {
     }
 
     /** R11: retention never passes the high watermark. It keeps at least {@code retentionBytes} of committed batches unless they expired. */
-    long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
+    public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
         // Below the cached batches, the size up to the high watermark is only an estimate.
         boolean sizeLimited = retentionBytes >= 0 && highWatermark >= batches.getBaseOffset(0);
         long committedBytes = batches.getCumulativeBytes(batches.findIndex(highWatermark));
@@ -285,7 +282,7 @@ public final class LogState {
         return Math.clamp(limit.offset(), logStartOffset, highWatermark);
     }
 
-    long findLastAppendTimeMs(long maxTimeMs) {
+    public long findLastAppendTimeMs(long maxTimeMs) {
         return findLastMark(mark -> mark.appendTimeMs() <= maxTimeMs).appendTimeMs();
     }
 

@@ -3,14 +3,13 @@ package io.epochlog.storage.log;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.DirectoryIdentity;
-import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.file.DirectoryIdentity;
+import io.epochlog.storage.file.WalCursor;
 import io.epochlog.storage.manifest.Checkpoint;
 import io.epochlog.storage.manifest.LogImage;
-import io.epochlog.storage.producer.ProducerFiles;
-import io.epochlog.storage.segment.StoredLog;
-import io.epochlog.storage.wal.WalCursor;
+import io.epochlog.storage.reader.StoredLog;
+import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.storage.wal.WalEntry;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -127,7 +126,7 @@ public final class StoreState {
         return result;
     }
 
-    /** See {@link ProducerFiles#deleteFileIfUnused}. */
+    /** See {@code ProducerFiles.deleteFileIfUnused}. */
     public void addOfferedFile(String path, PartitionId partitionId) {
         offeredFiles.put(path, partitionId);
     }

@@ -1,19 +1,19 @@
 package io.epochlog.storage.log;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.DamagedDataException;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
-import io.epochlog.storage.TimestampLookup;
 import io.epochlog.storage.cache.CacheView;
 import io.epochlog.storage.cache.CachedBatches;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.storage.reader.SegmentReader;
+import io.epochlog.storage.reader.StoredLog;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
 import io.epochlog.storage.segment.BatchReference;
 import io.epochlog.storage.segment.IndexPage;
 import io.epochlog.storage.segment.Segment;
 import io.epochlog.storage.segment.SegmentIndex;
-import io.epochlog.storage.segment.SegmentReader;
-import io.epochlog.storage.segment.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * One search by timestamp among a log's committed records. The constructor runs on the state thread and copies the
  * cached batches that can hold the answer; {@link #findRecord} runs on a reader thread.
  */
-final class TimestampSearch {
+public final class TimestampSearch {
     /**
      * Bound the work for records with invalid timestamps, which no index excludes. At a bound, the answer is the last such
      * record: no valid one before it has the requested time.
@@ -46,7 +46,7 @@ final class TimestampSearch {
     private long skippedBytes;
     private TimestampLookup lastSkipped = new TimestampLookup.NotFound();
 
-    TimestampSearch(LogState log, CacheView view, long timestampMs, long maxValidTimestampMs) {
+    public TimestampSearch(LogState log, CacheView view, long timestampMs, long maxValidTimestampMs) {
         this.maxValidTimestampMs =
                 timestampMs >= 0 && timestampMs <= maxValidTimestampMs ? maxValidTimestampMs : Long.MAX_VALUE;
         this.timestampMs = timestampMs;
@@ -103,7 +103,7 @@ final class TimestampSearch {
         cachedCandidates.add(view.copyBytes(batches.getAddress(index), batches.getSizeBytes(index)));
     }
 
-    TimestampLookup findRecord(SegmentReader reader) throws DamagedDataException, RecordFormatException {
+    public TimestampLookup findRecord(SegmentReader reader) throws DamagedDataException, RecordFormatException {
         long minTimestampMs = timestampMs == TimestampLookup.MAX_TIMESTAMP ? findMaxTimestamp(reader) : timestampMs;
         for (Segment segment : storedLog.listSegmentsFrom(startOffset)) {
             if (segment.maxTimestampMs() < minTimestampMs) {

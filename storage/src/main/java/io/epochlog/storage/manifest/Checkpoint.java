@@ -6,11 +6,11 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.storage.file.MirroredRecord;
+import io.epochlog.storage.file.WalCursor;
 import io.epochlog.storage.segment.Extent;
 import io.epochlog.storage.segment.ExtentSet;
 import io.epochlog.storage.segment.ReleasedSegment;
 import io.epochlog.storage.segment.Segment;
-import io.epochlog.storage.wal.WalCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

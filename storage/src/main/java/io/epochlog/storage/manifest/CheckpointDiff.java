@@ -1,11 +1,11 @@
 package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.log.EpochList;
+import io.epochlog.storage.epoch.EpochList;
+import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.segment.ReleasedSegment;
 import io.epochlog.storage.segment.Segment;
 import io.epochlog.storage.segment.SegmentList;
-import io.epochlog.storage.segment.StoredLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

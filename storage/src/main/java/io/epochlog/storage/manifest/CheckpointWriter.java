@@ -2,8 +2,8 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.file.FileIo;
 import java.io.IOException;
 
 /** Makes a checkpoint durable in the format of its feature version. One thread at a time may use it. */

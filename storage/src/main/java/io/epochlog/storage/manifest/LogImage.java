@@ -2,10 +2,10 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Since;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.log.EpochList;
-import io.epochlog.storage.segment.StoredLog;
+import io.epochlog.storage.common.CompactionState;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.epoch.EpochList;
+import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.transaction.TransactionImage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.DamagedDataException;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.EpochEntry;
+import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.segment.ReleasedSegment;
 import io.epochlog.storage.segment.Segment;
 import java.nio.ByteBuffer;
@@ -20,7 +20,7 @@ public sealed interface ManifestRecord {
 
     /**
      * Changes a log's epoch history: drops its first {@code droppedCount} entries, keeps the next {@code keptCount}, and replaces
-     * the rest by {@code addedEntries}, in the encoding of {@link io.epochlog.storage.log.EpochList}.
+     * the rest by {@code addedEntries}, in the encoding of {@link io.epochlog.storage.epoch.EpochList}.
      */
     @WireTag(210)
     record ChangeEpochs(

@@ -1,8 +1,8 @@
 package io.epochlog.storage.manifest;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.log.EpochList;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.epoch.EpochList;
 import io.epochlog.storage.segment.ReleasedSegment;
 import io.epochlog.storage.segment.Segment;
 import java.util.ArrayList;

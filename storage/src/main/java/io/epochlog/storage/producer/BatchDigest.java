@@ -1,8 +1,7 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.ProducerBatch;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
 
 /**
  * What a producer entry keeps of a batch's records after their segment is dropped.
@@ -12,9 +11,9 @@ import io.epochlog.storage.RecordFormatException;
  * @param corrected whether the source was {@linkplain BatchCopy.Evidence#CORRECTED corrected}; equal hashes confirm the
  *     correction, and unequal ones prove nothing
  */
-record BatchDigest(long firstContentHash, long recordsHash, boolean corrected) {
+public record BatchDigest(long firstContentHash, long recordsHash, boolean corrected) {
     /** Consumes as many records as {@code batch} has, or all that remain. */
-    static BatchDigest computeFrom(RecordCursor cursor, ProducerBatch batch) throws RecordFormatException {
+    public static BatchDigest computeFrom(RecordCursor cursor, ProducerBatch batch) throws RecordFormatException {
         long firstContentHash = 0;
         long recordsHash = 0;
         for (int index = 0; index < batch.recordCount() && cursor.hasRemaining(); index++) {
@@ -27,7 +26,7 @@ record BatchDigest(long firstContentHash, long recordsHash, boolean corrected) {
         return new BatchDigest(firstContentHash, recordsHash, false);
     }
 
-    BatchDigest withCorrected(boolean newCorrected) {
+    public BatchDigest withCorrected(boolean newCorrected) {
         return new BatchDigest(firstContentHash, recordsHash, newCorrected);
     }
 

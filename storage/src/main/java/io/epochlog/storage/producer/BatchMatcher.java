@@ -1,15 +1,11 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.BatchMatch;
-import io.epochlog.storage.FillerBatches;
-import io.epochlog.storage.GapEvidence;
-import io.epochlog.storage.ProducerBatch;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
-import io.epochlog.storage.RetryEvidence;
-import io.epochlog.storage.TimestampEvidence;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.FillerBatches;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.storage.record.RetryEvidence;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The result is {@code Stored} or {@code Absent} only on proof. docs/producers.md argues which batches can be the original of
  * a renumbered one.
  */
-final class BatchMatcher {
+public final class BatchMatcher {
     /** A batch that takes more work than this to compare is a conflict. A retry takes one read. */
     static final int MAX_READ_COUNT = 1_024;
 
@@ -86,7 +82,7 @@ final class BatchMatcher {
     private boolean originalPassed;
 
     /** {@code latest} is the producer's last batch in the log, and {@code minTimestampMs} the lowest in {@code batch}. */
-    BatchMatcher(
+    public BatchMatcher(
             ByteBuffer batch,
             long minTimestampMs,
             TimestampEvidence timestampEvidence,
@@ -103,24 +99,24 @@ final class BatchMatcher {
     }
 
     /** Returns whether no older batch can change the result. */
-    boolean isDecided() {
+    public boolean isDecided() {
         return isStored()
                 || isOverLimit()
                 || (lowerEpochBatchCount > 0 && (ambiguous || isStale() || isTransactional()));
     }
 
     /** Returns whether older batches are worth reading the segment index for. */
-    boolean needsOlderBatches() {
+    public boolean needsOlderBatches() {
         return !isDecided() && !originalPassed;
     }
 
     /** Returns whether older batches are irrelevant if all their timestamps are below those of the received one. */
-    boolean needsOnlyEqualTimestamps() {
+    public boolean needsOnlyEqualTimestamps() {
         return lowerEpochBatchCount > 0 && !previousMayBeSuccessor;
     }
 
     /** Adds the next older batch. If the result is true, {@link #addRecords} or {@link #addDeletedRecords} follows. */
-    boolean addHeader(ProducerBatch stored, int storedLeaderEpoch) {
+    public boolean addHeader(ProducerBatch stored, int storedLeaderEpoch) {
         storedSequencesReused |= previous != null
                 && previous.epoch() == stored.epoch()
                 && stored.getIndex(previous.firstSequence()) < stored.recordCount();
@@ -157,7 +153,7 @@ final class BatchMatcher {
     }
 
     /** If compaction has removed records of {@code storedBatch}, their digests stand for them. */
-    void addRecords(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
+    public void addRecords(ProducerBatch stored, ByteBuffer storedBatch) throws RecordFormatException {
         readCount++;
         if (lowerEpochBatchCount > 0) {
             compareWithLowerEpoch(stored, storedBatch);
@@ -181,12 +177,12 @@ final class BatchMatcher {
     }
 
     /** Returns whether the records of {@code stored} can matter, given that no timestamp exceeds {@code maxTimestampMs}. */
-    boolean needsRecords(ProducerBatch stored, long maxTimestampMs) {
+    public boolean needsRecords(ProducerBatch stored, long maxTimestampMs) {
         return maxTimestampMs >= minTimestampMs || stored.countSharedSequences(received) > 0;
     }
 
     /** Adds a batch whose records no longer exist, and whose timestamps were at most {@code maxTimestampMs}. */
-    void addDeletedRecords(ProducerBatch stored, @Nullable BatchDigest digest, long maxTimestampMs)
+    public void addDeletedRecords(ProducerBatch stored, @Nullable BatchDigest digest, long maxTimestampMs)
             throws RecordFormatException {
         if (lowerEpochBatchCount > 0) {
             ambiguous |=
@@ -225,12 +221,12 @@ final class BatchMatcher {
     }
 
     /** Notes that the client has had the answers to its deleted batches below {@code offset}. */
-    void markDeletedBatchesAnswered(long offset) {
+    public void markDeletedBatchesAnswered(long offset) {
         answeredOffset = offset;
     }
 
     /** Notes that the producer can have had older batches, whose timestamps were at most {@code maxTimestampMs}. */
-    void addUnlistedBatches(long maxTimestampMs) {
+    public void addUnlistedBatches(long maxTimestampMs) {
         ambiguous |= !originalPassed
                 && (lowerEpochBatchCount == 0 || answeredOffset < 0)
                 && (mayHaveNewTimestamps() || maxTimestampMs >= minTimestampMs);
@@ -239,23 +235,22 @@ final class BatchMatcher {
     }
 
     /** Notes that the original can be below {@code endOffset} without being listed. */
-    void addLostBatches(long endOffset) {
+    public void addLostBatches(long endOffset) {
         ambiguous |= latest.baseOffset() < endOffset;
     }
 
     /** Returns the batch to pass to {@link #addSuccessor}, if the received one may restart the sequences of its epoch. */
-    @Nullable
-    ProducerBatch findSuccessor() {
+    public @Nullable ProducerBatch findSuccessor() {
         return isSkipped() && received.firstSequence() == 0 && received.epoch() > 0 ? oldestInEpoch : null;
     }
 
     /** After a failure, sarama begins an epoch with its old sequences, and then restarts at 0 with newer records. */
-    void addSuccessor(ByteBuffer storedBatch) {
+    public void addSuccessor(ByteBuffer storedBatch) {
         restarted = !FillerBatches.isFiller(storedBatch, 0)
                 && BatchHeader.getMaxTimestampMs(batch, 0) > BatchHeader.getBaseTimestampMs(storedBatch, 0);
     }
 
-    BatchMatch computeMatch() throws RecordFormatException {
+    public BatchMatch computeMatch() throws RecordFormatException {
         if (timestampEvidence == TimestampEvidence.PRESUMED && !equalRecords.isEmpty() && !mayKeepTimestamps) {
             return new BatchMatch.Conflict(true);
         }

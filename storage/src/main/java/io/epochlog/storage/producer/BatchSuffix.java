@@ -1,10 +1,10 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.CompressionCodecs;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
-import io.epochlog.storage.TransactionBatches;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.CompressionCodecs;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.storage.record.TransactionBatches;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -37,7 +37,7 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
     }
 
     /** Returns {@code maxMs} for a topic whose limit on timestamps is {@code maxAheadMs}. An estimate assumes the default. */
-    long computeMaxMs(long maxAheadMs) {
+    public long computeMaxMs(long maxAheadMs) {
         long excessMs = maxAheadMs - TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
         return estimated && excessMs > 0 ? Math.min(maxMs, Long.MAX_VALUE - excessMs) + excessMs : maxMs;
     }

@@ -4,8 +4,6 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
-import io.epochlog.storage.ProducerBatch;
-import io.epochlog.storage.SequenceCheck;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ProducerEntry {
     public static final int MAX_BATCH_COUNT = 5;
     public static final SequenceCheck NEXT = new SequenceCheck.Next();
-    static final SequenceCheck GAP = new SequenceCheck.Gap();
+    public static final SequenceCheck GAP = new SequenceCheck.Gap();
 
     /**
      * librdkafka wraps its epoch to 0, and can be idle on a partition for any number of epochs. So a greater distance does not
@@ -60,7 +58,7 @@ public final class ProducerEntry {
         }
     }
 
-    ProducerEntry(long producerId) {
+    public ProducerEntry(long producerId) {
         this.producerId = producerId;
     }
 
@@ -69,7 +67,7 @@ public final class ProducerEntry {
      * a digest, which follows the first 2^30 sequences of epoch 0. Each of those therefore conflicts, and so does a batch of a
      * higher epoch unless it is newer than all deleted records.
      */
-    static ProducerEntry createPlaceholder(long producerId, long baseOffset) {
+    public static ProducerEntry createPlaceholder(long producerId, long baseOffset) {
         ProducerEntry entry = new ProducerEntry(producerId);
         entry.addBatch((short) 0, HALF_SEQUENCE_RANGE - 1, 1, baseOffset);
         return entry;
@@ -86,12 +84,12 @@ public final class ProducerEntry {
     }
 
     /** Classifies the first batch of a producer that the log has never seen. */
-    static SequenceCheck checkFirstBatch(int firstSequence) {
+    public static SequenceCheck checkFirstBatch(int firstSequence) {
         return firstSequence == 0 ? NEXT : GAP;
     }
 
     /** Classifies a batch by the packed epoch and last sequence alone, or returns null if it may be a retry. */
-    static @Nullable SequenceCheck checkAgainstLastSequence(
+    public static @Nullable SequenceCheck checkAgainstLastSequence(
             long state, short epoch, int firstSequence, int recordCount) {
         short lastEpoch = (short) (state >>> 32);
         int lastSequence = (int) state;
@@ -111,12 +109,12 @@ public final class ProducerEntry {
         return producerId;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return batches.isEmpty();
     }
 
     /** Returns whether the epoch can have earlier batches than these. */
-    boolean isFull() {
+    public boolean isFull() {
         return batches.size() == MAX_BATCH_COUNT;
     }
 
@@ -125,25 +123,25 @@ public final class ProducerEntry {
         return startSequence == 0 && !discontinuous;
     }
 
-    short getEpoch() {
+    public short getEpoch() {
         return epoch;
     }
 
-    List<ProducerBatch> listBatches() {
+    public List<ProducerBatch> listBatches() {
         return batches.stream()
                 .map(batch -> new ProducerBatch(epoch, batch.firstSequence(), batch.recordCount(), batch.baseOffset()))
                 .toList();
     }
 
-    long getState() {
+    public long getState() {
         return packState(epoch, batches.getLast().getLastSequence());
     }
 
-    long getLastBaseOffset() {
+    public long getLastBaseOffset() {
         return batches.getLast().baseOffset();
     }
 
-    SequenceCheck checkSequence(short batchEpoch, int firstSequence, int recordCount) {
+    public SequenceCheck checkSequence(short batchEpoch, int firstSequence, int recordCount) {
         if (batches.isEmpty()) {
             return checkFirstBatch(firstSequence);
         }
@@ -186,8 +184,7 @@ public final class ProducerEntry {
         batches.add(new Batch(firstSequence, recordCount, baseOffset, null));
     }
 
-    @Nullable
-    BatchDigest findDigest(long baseOffset) {
+    public @Nullable BatchDigest findDigest(long baseOffset) {
         return batches.stream()
                 .filter(batch -> batch.baseOffset() == baseOffset)
                 .findFirst()
@@ -195,14 +192,14 @@ public final class ProducerEntry {
                 .orElse(null);
     }
 
-    void setDigest(long baseOffset, BatchDigest digest) {
+    public void setDigest(long baseOffset, BatchDigest digest) {
         batches.replaceAll(batch -> batch.baseOffset() == baseOffset
                 ? new Batch(batch.firstSequence(), batch.recordCount(), baseOffset, digest)
                 : batch);
     }
 
     /** Adds the effect of {@code later}, which was built from batches that follow this entry's, and returns this. */
-    ProducerEntry addEntry(ProducerEntry later) {
+    public ProducerEntry addEntry(ProducerEntry later) {
         if (later.isEmpty()) {
             return this;
         }
@@ -220,11 +217,11 @@ public final class ProducerEntry {
         return this;
     }
 
-    void removeBatchesFrom(long offset) {
+    public void removeBatchesFrom(long offset) {
         batches.removeIf(batch -> batch.baseOffset() >= offset);
     }
 
-    void writeTo(WireWriter writer, int featureVersion) {
+    public void writeTo(WireWriter writer, int featureVersion) {
         writer.writeLong(producerId);
         boolean hasDigests = featureVersion >= FeatureVersion.V3
                 && epoch >= 0
@@ -254,7 +251,7 @@ public final class ProducerEntry {
         }
     }
 
-    static ProducerEntry readFrom(WireReader reader) {
+    public static ProducerEntry readFrom(WireReader reader) {
         ProducerEntry entry = new ProducerEntry(reader.readLong());
         int epochField = reader.readInt();
         entry.epoch = (short) epochField;

@@ -1,6 +1,6 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.Search;
+import io.epochlog.storage.common.Search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,7 +39,7 @@ public record ProducerIdRanges(List<Range> ranges) {
     }
 
     /** Returns the sorted IDs of the narrowest ranges, as many ranges as have at most {@code maxIdCount} IDs together. */
-    long[] listIds(long maxIdCount) {
+    public long[] listIds(long maxIdCount) {
         LongStream.Builder ids = LongStream.builder();
         long remainingCount = maxIdCount;
         for (Range range : ranges.stream()
@@ -67,7 +67,7 @@ public record ProducerIdRanges(List<Range> ranges) {
     }
 
     /** Collects ranges in ascending order of their first IDs. */
-    static final class Builder {
+    public static final class Builder {
         private List<Range> closedRanges = new ArrayList<>();
         private long openFirstId = -1;
         private long openLastId;
@@ -75,7 +75,7 @@ public record ProducerIdRanges(List<Range> ranges) {
         /** A narrower gap would be among the next that {@link #coalesceRanges} closes. */
         private long minGap = 2;
 
-        void addRange(long firstId, long lastId) {
+        public void addRange(long firstId, long lastId) {
             if (openFirstId >= 0 && firstId - openLastId < minGap) {
                 openLastId = Math.max(openLastId, lastId);
                 return;
@@ -88,7 +88,7 @@ public record ProducerIdRanges(List<Range> ranges) {
             }
         }
 
-        ProducerIdRanges buildRanges(int maxCount) {
+        public ProducerIdRanges buildRanges(int maxCount) {
             closeRange();
             if (closedRanges.size() > maxCount) {
                 coalesceRanges(maxCount);

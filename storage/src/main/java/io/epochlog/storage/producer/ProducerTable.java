@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerTable {
     /** The log holds no batch of the producer. */
-    static final long NO_BATCHES = -1;
+    public static final long NO_BATCHES = -1;
 
     /** The state must be computed from the log. */
-    static final long NOT_RESIDENT = -2;
+    public static final long NOT_RESIDENT = -2;
 
     private static final int PAGE_LENGTH = 512;
 
@@ -30,17 +30,17 @@ public final class ProducerTable {
     /** Null if any producer may be on disk. */
     private @Nullable SpilledProducers spilled;
 
-    ProducerTable(@Nullable SpilledProducers spilled) {
+    public ProducerTable(@Nullable SpilledProducers spilled) {
         this.spilled = spilled;
     }
 
     /** Returns an empty table, for a log whose files hold no producer state or unknown producer state. */
-    static ProducerTable createEmpty(boolean hasStoredState) {
+    public static ProducerTable createEmpty(boolean hasStoredState) {
         return new ProducerTable(hasStoredState ? null : SpilledProducers.NONE);
     }
 
     /** Takes over the content of {@code source}, which must not be used again. */
-    void replaceContent(ProducerTable source) {
+    public void replaceContent(ProducerTable source) {
         firstPage = source.firstPage;
         pages = source.pages;
         slotMask = source.slotMask;
@@ -49,15 +49,15 @@ public final class ProducerTable {
     }
 
     /** Returns whether the table knows which producers are on disk. */
-    boolean isLoaded() {
+    public boolean isLoaded() {
         return spilled != null;
     }
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
-    long getState(long producerId) {
+    public long getState(long producerId) {
         int slot = findSlot(producerId);
         if (readWord(slot) != 0) {
             return readWord(slot + 1);
@@ -70,7 +70,7 @@ public final class ProducerTable {
         return readWord((int) computeHash(producerId) & slotMask);
     }
 
-    void putState(long producerId, long state) {
+    public void putState(long producerId, long state) {
         int slot = findSlot(producerId);
         size += readWord(slot) == 0 ? 1 : 0;
         writeSlot(slot, producerId, state);
@@ -125,7 +125,7 @@ public final class ProducerTable {
         return slotMask < PAGE_LENGTH ? firstPage : pages[index / PAGE_LENGTH];
     }
 
-    static long computeHash(long value) {
+    public static long computeHash(long value) {
         long hash = value * 0x9E3779B97F4A7C15L;
         hash = (hash ^ hash >>> 32) * 0xD6E8FEB86659FD93L;
         return hash ^ hash >>> 32;

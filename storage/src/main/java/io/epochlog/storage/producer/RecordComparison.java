@@ -1,8 +1,8 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
 import io.epochlog.storage.producer.RecordDigests.RecordDigest;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;

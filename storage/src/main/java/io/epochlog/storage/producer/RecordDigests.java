@@ -1,10 +1,9 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.ProducerBatch;
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
-import io.epochlog.storage.RetryEvidence;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.storage.record.RetryEvidence;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,7 @@ public final class RecordDigests {
         }
     }
 
-    static @Nullable RecordDigests findIn(ByteBuffer batch) {
+    public static @Nullable RecordDigests findIn(ByteBuffer batch) {
         ByteBuffer bytes = RetryEvidence.getDigests(batch);
         return bytes.hasRemaining() ? new RecordDigests(bytes) : null;
     }
@@ -60,7 +59,7 @@ public final class RecordDigests {
         return bytes.flip();
     }
 
-    BatchDigest getBatchDigest() {
+    public BatchDigest getBatchDigest() {
         return batchDigest;
     }
 

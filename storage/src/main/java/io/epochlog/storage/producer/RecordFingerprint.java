@@ -1,7 +1,7 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.storage.RecordCursor;
-import io.epochlog.storage.RecordFormatException;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
 import java.util.Arrays;
 
 /** Hashes a record's content and timestamp to 64 bits, which locates it in another batch at any index. */

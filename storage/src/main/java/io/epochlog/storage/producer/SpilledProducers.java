@@ -7,7 +7,7 @@ import java.util.List;
  * A Bloom filter covers the most recent ones, among whose IDs a slow client's first batch can still arrive. ID ranges cover
  * all others. Immutable.
  */
-final class SpilledProducers {
+public final class SpilledProducers {
     static final SpilledProducers NONE = new SpilledProducers(new long[0], List.of());
 
     private static final int FILTER_BITS_PER_ENTRY = 32;
@@ -17,7 +17,7 @@ final class SpilledProducers {
     private final ProducerIdRanges filteredRanges;
     private final List<ProducerIdRanges> olderRanges;
 
-    SpilledProducers(long[] sortedRecentIds, List<ProducerIdRanges> olderRanges) {
+    public SpilledProducers(long[] sortedRecentIds, List<ProducerIdRanges> olderRanges) {
         this.olderRanges = List.copyOf(olderRanges);
         filteredRanges = ProducerIdRanges.EMPTY.addIds(sortedRecentIds);
         filter = new long[Math.ceilDiv(sortedRecentIds.length * FILTER_BITS_PER_ENTRY, Long.SIZE)];

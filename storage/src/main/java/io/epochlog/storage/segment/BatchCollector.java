@@ -1,14 +1,14 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.AppendTime;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.common.AppendTime;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Selects the batches of one read from consecutive chunks, and then assembles them. Confined to a reader thread. */
-final class BatchCollector {
+public final class BatchCollector {
     private final long offset;
     private final long endOffset;
     private final int maxBytes;
@@ -19,18 +19,18 @@ final class BatchCollector {
     /** Batches that are already read, and the references that follow them. */
     private record Part(ByteBuffer batches, List<BatchReference> references) {}
 
-    BatchCollector(long offset, long endOffset, int maxBytes) {
+    public BatchCollector(long offset, long endOffset, int maxBytes) {
         this.offset = offset;
         this.endOffset = endOffset;
         this.maxBytes = maxBytes;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return totalBytes == 0;
     }
 
     /** Returns whether the limits admit the whole rest of {@code content}, which stays valid until {@link #readResult}. */
-    boolean addChunk(ChunkContent content) {
+    public boolean addChunk(ChunkContent content) {
         appendTimes.addAll(content.appendTimes());
         ByteBuffer bytes = content.bytes();
         int first = content.getFirstPosition();
@@ -57,7 +57,7 @@ final class BatchCollector {
     }
 
     /** Returns the stamps that the chunks hold for the result, which ends at {@code resultEndOffset}. */
-    List<AppendTime> listAppendTimes(long resultEndOffset) {
+    public List<AppendTime> listAppendTimes(long resultEndOffset) {
         List<AppendTime> runs = new ArrayList<>();
         for (AppendTime run : appendTimes) {
             if (run.endOffset() > offset && (runs.isEmpty() || runs.getLast().endOffset() < resultEndOffset)) {
@@ -71,7 +71,7 @@ final class BatchCollector {
     }
 
     /** Returns a heap copy. It ends before a damaged batch, which the next read reports. */
-    ByteBuffer readResult(ExtentReader extentReader, ReadBufferPool bufferPool) throws DamagedDataException {
+    public ByteBuffer readResult(ExtentReader extentReader, ReadBufferPool bufferPool) throws DamagedDataException {
         ByteBuffer result = bufferPool.acquireBuffer(totalBytes);
         try {
             for (Part part : parts) {

@@ -1,7 +1,7 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.cache.CacheView;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 
 /**
@@ -9,11 +9,11 @@ import java.nio.ByteBuffer;
  * together they cover every byte.
  */
 public record BatchReference(long extentId, int position, ByteBuffer header) {
-    static final int HEADER_POSITION = Long.BYTES + Integer.BYTES;
-    static final int SIZE_BYTES = HEADER_POSITION + BatchHeader.SIZE_BYTES;
+    public static final int HEADER_POSITION = Long.BYTES + Integer.BYTES;
+    public static final int SIZE_BYTES = HEADER_POSITION + BatchHeader.SIZE_BYTES;
 
     /** Returns the reference whose copy of the header is at {@code headerPosition} of a chunk's content. */
-    static BatchReference readFrom(ByteBuffer content, int headerPosition) {
+    public static BatchReference readFrom(ByteBuffer content, int headerPosition) {
         int start = headerPosition - HEADER_POSITION;
         ByteBuffer header =
                 ByteBuffer.allocate(BatchHeader.SIZE_BYTES).put(0, content, headerPosition, BatchHeader.SIZE_BYTES);
@@ -21,7 +21,7 @@ public record BatchReference(long extentId, int position, ByteBuffer header) {
     }
 
     /** Appends the reference to the batch at {@code address}, which lies in {@code extent}, to {@code target}. */
-    static void writeTo(ByteBuffer target, Extent extent, CacheView view, long address) {
+    public static void writeTo(ByteBuffer target, Extent extent, CacheView view, long address) {
         target.putLong(extent.fileId()).putInt((int) extent.walFile().getFilePosition(address));
         view.readBytes(address, target, target.position(), BatchHeader.SIZE_BYTES);
         target.position(target.position() + BatchHeader.SIZE_BYTES);

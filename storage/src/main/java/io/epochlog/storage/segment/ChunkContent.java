@@ -1,11 +1,11 @@
 package io.epochlog.storage.segment;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.AppendTime;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.DamagedDataException;
-import io.epochlog.storage.EpochEntry;
-import io.epochlog.storage.Search;
+import io.epochlog.storage.common.AppendTime;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.Search;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +39,8 @@ public record ChunkContent(ByteBuffer bytes, boolean referenced, List<AppendTime
         return references;
     }
 
-    /** Compares the leader epochs of the batches in the segment's range with {@link StoredLog#batchEpochs}, as far as those reach. */
-    void verifyEpochs(PartitionId partitionId, Segment segment, List<EpochEntry> batchEpochs)
+    /** Compares the leader epochs of the batches in the segment's range with {@code StoredLog.batchEpochs}, as far as those reach. */
+    public void verifyEpochs(PartitionId partitionId, Segment segment, List<EpochEntry> batchEpochs)
             throws DamagedDataException {
         for (int position = getFirstPosition(); hasBatchAt(position); position = getNextPosition(position)) {
             long offset = BatchHeader.getBaseOffset(bytes, position);

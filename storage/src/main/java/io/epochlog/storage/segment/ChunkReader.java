@@ -4,10 +4,10 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.TransientReadException;
 import io.epochlog.storage.file.AlignedBuffer;
-import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.file.TransientReadException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ public final class ChunkReader {
     private final Disk disk;
     private final AlignedBuffer buffer;
 
-    ChunkReader(Disk disk) {
+    public ChunkReader(Disk disk) {
         this.disk = disk;
         buffer = new AlignedBuffer(disk);
     }
@@ -32,7 +32,7 @@ public final class ChunkReader {
         return FileIo.readRange(disk, path, true, buffer.reserveBytes(length), position);
     }
 
-    ChunkContent readChunk(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
+    public ChunkContent readChunk(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
             throws DamagedDataException {
         return verifyChunk(
                 partitionId,
@@ -45,7 +45,7 @@ public final class ChunkReader {
      * Returns the content at the start of {@code bytes} if it is what {@code chunk} describes. The checksum alone also accepts
      * the file of the same name from another replica or a backup.
      */
-    static ChunkContent verifyChunk(
+    public static ChunkContent verifyChunk(
             PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk, ByteBuffer bytes)
             throws DamagedDataException {
         String path = segment.getPath(partitionId);

@@ -1,8 +1,8 @@
 package io.epochlog.storage.segment;
 
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.common.OffsetRange;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class ChunkSalvage {
     }
 
     /** Returns whether the first chunk in {@code bytes} lacks its header, or its batches are not intact and consecutive. */
-    static boolean hasDamagedBatch(ByteBuffer bytes) {
+    public static boolean hasDamagedBatch(ByteBuffer bytes) {
         List<Run> runs = new ChunkSalvage(bytes, new OffsetRange(0, 0)).listRuns();
         return runs.isEmpty()
                 || runs.getFirst().position() != SegmentChunks.HEADER_BYTES
@@ -39,7 +39,7 @@ public final class ChunkSalvage {
     }
 
     /** Returns the offset of the first batch in {@code bytes} if the next batch's header confirms it, or else -1. */
-    static long findConfirmedStartOffset(ByteBuffer bytes) {
+    public static long findConfirmedStartOffset(ByteBuffer bytes) {
         int position = SegmentChunks.HEADER_BYTES;
         if (!BatchHeader.isIntactBatch(bytes, position)) {
             return -1;
@@ -52,7 +52,7 @@ public final class ChunkSalvage {
     }
 
     /** Maps the position of each chunk in {@code bytes} to whether it has a damaged batch; false from an unreadable header on. */
-    static NavigableMap<Integer, Boolean> classifyChunks(ByteBuffer bytes) {
+    public static NavigableMap<Integer, Boolean> classifyChunks(ByteBuffer bytes) {
         NavigableMap<Integer, Boolean> damageByPosition = new TreeMap<>();
         for (int position = 0; position < bytes.limit(); ) {
             ByteBuffer chunk = bytes.slice(position, bytes.limit() - position);

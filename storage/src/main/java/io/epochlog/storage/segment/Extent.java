@@ -1,11 +1,11 @@
 package io.epochlog.storage.segment;
 
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.maintenance.ExtentChangeMarker;
-import io.epochlog.storage.wal.WalFile;
+import io.epochlog.storage.file.ExtentChangeMarker;
+import io.epochlog.storage.file.WalFile;
 import java.io.IOException;
 import java.util.List;
 

@@ -2,11 +2,11 @@ package io.epochlog.storage.segment;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.DamagedDataException;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.TransientReadException;
 import io.epochlog.storage.file.AlignedBuffer;
-import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.file.TransientReadException;
+import io.epochlog.storage.record.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ public final class ExtentReader {
     }
 
     /** {@code unmovedExtents} are still in the WAL directory, after a crash that recovery has not yet handled. */
-    ExtentReader(Disk disk, List<Extent> unmovedExtents) {
+    public ExtentReader(Disk disk, List<Extent> unmovedExtents) {
         this.disk = disk;
         buffer = new AlignedBuffer(disk);
         Map<Long, String> unmovedPaths = new HashMap<>();

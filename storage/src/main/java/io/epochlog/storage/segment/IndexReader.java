@@ -4,9 +4,9 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.DamagedDataException;
-import io.epochlog.storage.Search;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.Search;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ public final class IndexReader {
     private final IndexCache<SegmentIndex.Entry> cachedEntries = new IndexCache<>(MAX_CACHED_ENTRY_COUNT);
 
     /** Creates a reader that saves and counts what it rebuilds, or with null one that never writes. */
-    IndexReader(Disk disk, ChunkReader chunkReader, Metrics.@Nullable Counter rebuilds) {
+    public IndexReader(Disk disk, ChunkReader chunkReader, Metrics.@Nullable Counter rebuilds) {
         this.disk = disk;
         this.chunkReader = chunkReader;
         this.rebuilds = rebuilds;
@@ -123,7 +123,8 @@ public final class IndexReader {
     }
 
     /** Throws for an unreadable entry, and evicts it, because a read error can be temporary. */
-    void checkReadable(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk) throws DamagedDataException {
+    public void checkReadable(PartitionId partitionId, Segment segment, SegmentIndex.Entry chunk)
+            throws DamagedDataException {
         if (chunk.isUnreadable()) {
             cachedEntries.evictFile(segment.getIndexPath(partitionId));
             throw new DamagedDataException("the chunk at position=" + chunk.position() + " of path="

@@ -1,7 +1,7 @@
 package io.epochlog.storage.segment;
 
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.common.FileIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Reuses the result buffers of large reads. A replay or a rebuild would otherwise fill the young generation several times
  * a second. The buffers are on the heap, so one that is never released is only garbage. Thread-safe.
  */
-final class ReadBufferPool {
+public final class ReadBufferPool {
     /** The default size of a read, for consumers and for followers. */
     static final int BUFFER_BYTES = 1 << 20;
 
@@ -27,7 +27,8 @@ final class ReadBufferPool {
     }
 
     /** Returns the task that releases a result of {@link #acquireBuffer}. Repeating the task has no effect. */
-    @SuppressWarnings("ByteBufferBackingArray") // The whole array belongs to the buffer.
+    @SuppressWarnings("ByteBufferBackingArray")
+    public // The whole array belongs to the buffer.
     Runnable createReleaseTask(ByteBuffer buffer) {
         byte[] array = buffer.array();
         AtomicBoolean released = new AtomicBoolean();

@@ -1,5 +1,6 @@
 package io.epochlog.storage.segment;
 
+import io.epochlog.storage.common.RetentionMark;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,7 +2,8 @@ package io.epochlog.storage.segment;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Since;
-import io.epochlog.storage.OffsetRange;
+import io.epochlog.storage.common.OffsetRange;
+import io.epochlog.storage.common.RetentionMark;
 import io.epochlog.storage.file.DataDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,7 @@ public record Segment(
         extentIds = List.copyOf(extentIds);
     }
 
-    static Segment createEmpty(long fileId, long baseOffset, @Nullable SegmentDetails details) {
+    public static Segment createEmpty(long fileId, long baseOffset, @Nullable SegmentDetails details) {
         return new Segment(
                 fileId,
                 baseOffset,

@@ -3,13 +3,13 @@ package io.epochlog.storage.segment;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.AppendTime;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.DamagedDataException;
-import io.epochlog.storage.StorageSettings;
 import io.epochlog.storage.cache.CachedBatches;
-import io.epochlog.storage.file.FileIo;
-import io.epochlog.storage.wal.BitErrors;
+import io.epochlog.storage.common.AppendTime;
+import io.epochlog.storage.common.BitErrors;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class SegmentChunks {
     private static final int MAX_EMPTY_TRAILER_BYTES = 9;
 
     /** A reference chunk is one block. */
-    static final int MAX_REFERENCE_COUNT = (Disk.BLOCK_SIZE - HEADER_BYTES - MAX_EMPTY_TRAILER_BYTES)
+    public static final int MAX_REFERENCE_COUNT = (Disk.BLOCK_SIZE - HEADER_BYTES - MAX_EMPTY_TRAILER_BYTES)
             / (BatchReference.SIZE_BYTES + MAX_APPEND_TIME_BYTES);
 
     private static final int LATEST_VERSION = 2;
@@ -47,7 +47,7 @@ public final class SegmentChunks {
      * Returns the trailer of the chunk that holds the batches from {@code firstIndex} to before {@code endIndex}. It is
      * written to the empty {@code writer}, and ends with its own length.
      */
-    static ByteBuffer encodeTrailer(CachedBatches batches, int firstIndex, int endIndex, WireWriter writer) {
+    public static ByteBuffer encodeTrailer(CachedBatches batches, int firstIndex, int endIndex, WireWriter writer) {
         int runCount = 0;
         for (int index = firstIndex; index < endIndex; index = batches.findRunEnd(index, endIndex)) {
             runCount++;
@@ -138,7 +138,7 @@ public final class SegmentChunks {
     }
 
     /** Corrects a damaged chunk if the flip of one bit makes it pass its checksum, and returns whether it did. */
-    static boolean correctFlippedBit(ByteBuffer chunk, long salt, int position) {
+    public static boolean correctFlippedBit(ByteBuffer chunk, long salt, int position) {
         long payloadBitIndex = findFlippedBit(chunk, salt, position);
         if (payloadBitIndex >= 0) {
             BitErrors.flipBit(chunk, payloadBitIndex);
@@ -159,7 +159,7 @@ public final class SegmentChunks {
     }
 
     /** Returns where the batches or references end according to header and trailer, unverified, or -1. */
-    static int findContentEnd(ByteBuffer chunk) {
+    public static int findContentEnd(ByteBuffer chunk) {
         if (!hasWholePayload(chunk)) {
             return -1;
         }
@@ -168,7 +168,7 @@ public final class SegmentChunks {
     }
 
     /** Makes the chunk that starts in {@code block} fail its checksum, in a way that no correction undoes. */
-    static void invalidateChecksum(ByteBuffer block) {
+    public static void invalidateChecksum(ByteBuffer block) {
         block.putInt(CHECKSUM_POSITION, ~block.getInt(CHECKSUM_POSITION));
     }
 

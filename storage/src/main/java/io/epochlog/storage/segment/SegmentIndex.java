@@ -4,9 +4,9 @@ import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.TransactionBatches;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import io.epochlog.storage.transaction.TransactionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,11 +55,11 @@ public final class SegmentIndex {
                     position, endPosition - position, 0, false, baseOffset, endOffset, Long.MAX_VALUE, 0, NO_FIELDS);
         }
 
-        boolean isUnreadable() {
+        public boolean isUnreadable() {
             return batchBytes == 0;
         }
 
-        int getEndPosition() {
+        public int getEndPosition() {
             return position + sizeBytes;
         }
 

@@ -1,6 +1,6 @@
 package io.epochlog.storage.segment;
 
-import io.epochlog.storage.Search;
+import io.epochlog.storage.common.Search;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,7 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
 
     /** Returns true only if the lists differ by at most another version of their last segment, with the same file. */
     @SuppressWarnings("ReferenceEquality")
-    boolean hasSameFilesAs(SegmentList other) {
+    public boolean hasSameFilesAs(SegmentList other) {
         return shared == other.shared
                 && startIndex == other.startIndex
                 && endIndex == other.endIndex

@@ -1,8 +1,7 @@
 package io.epochlog.storage.transaction;
 
-import io.epochlog.storage.BatchHeader;
-import io.epochlog.storage.TransactionBatches;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
 
 /** A transactional batch or a marker. */
@@ -15,15 +14,15 @@ public record TransactionEvent(TransactionBatches.Kind kind, long producerId, in
                 BatchHeader.getBaseOffset(buffer, position));
     }
 
-    boolean isMarker() {
+    public boolean isMarker() {
         return kind != TransactionBatches.Kind.RECORDS;
     }
 
-    TransactionRange beginRange() {
+    public TransactionRange beginRange() {
         return TransactionRange.createOpen(producerId, producerEpoch, offset);
     }
 
-    TransactionRange endRange(TransactionRange range) {
+    public TransactionRange endRange(TransactionRange range) {
         return range.withMarker(offset, kind == TransactionBatches.Kind.ABORT);
     }
 }

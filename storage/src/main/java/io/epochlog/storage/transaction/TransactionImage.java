@@ -1,6 +1,5 @@
 package io.epochlog.storage.transaction;
 
-import io.epochlog.storage.TransactionRange;
 import java.util.List;
 
 /**

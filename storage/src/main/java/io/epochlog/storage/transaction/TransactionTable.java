@@ -1,7 +1,6 @@
 package io.epochlog.storage.transaction;
 
 import io.epochlog.metadata.OffsetGap;
-import io.epochlog.storage.TransactionRange;
 import io.epochlog.storage.transaction.TransactionImage.Anchor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -99,20 +98,20 @@ public final class TransactionTable {
                 List.copyOf(unstableByFirstOffset.values()), settledOffset, List.copyOf(anchors), complete);
     }
 
-    boolean isComplete() {
+    public boolean isComplete() {
         return complete;
     }
 
-    int getReplacementCount() {
+    public int getReplacementCount() {
         return replacementCount;
     }
 
-    Anchor getLastAnchor() {
+    public Anchor getLastAnchor() {
         return anchors.getLast();
     }
 
     /** Adopts {@code scanned}, which was built from the last anchor's stable offset on, and is exact from the anchor's offset on. */
-    void completeFrom(TransactionTable scanned) {
+    public void completeFrom(TransactionTable scanned) {
         long offset = anchors.getLast().offset();
         abortsByMarkerOffset.tailMap(offset).clear();
         abortsByMarkerOffset.putAll(scanned.abortsByMarkerOffset.tailMap(offset));
@@ -123,17 +122,16 @@ public final class TransactionTable {
         complete = true;
     }
 
-    @Nullable
-    TransactionRange findOpenRange(long producerId) {
+    public @Nullable TransactionRange findOpenRange(long producerId) {
         return openByProducerId.get(producerId);
     }
 
-    List<TransactionRange> listOpenRanges() {
+    public List<TransactionRange> listOpenRanges() {
         return List.copyOf(openByProducerId.values());
     }
 
     /** Returns the aborted transactions that overlap a range, which starts in the tail cache. */
-    List<TransactionRange> listAborts(long startOffset, long endOffset) {
+    public List<TransactionRange> listAborts(long startOffset, long endOffset) {
         List<TransactionRange> aborts = new ArrayList<>();
         for (TransactionRange range : abortsByMarkerOffset.tailMap(startOffset).values()) {
             if (range.firstOffset() < endOffset) {

@@ -5,8 +5,8 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
-import io.epochlog.storage.CompactionState;
-import io.epochlog.storage.LogSnapshot;
+import io.epochlog.storage.common.CompactionState;
+import io.epochlog.storage.snapshot.LogSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,11 +2,12 @@ package io.epochlog.storage.wal;
 
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
-import io.epochlog.storage.StorageSettings;
 import io.epochlog.storage.cache.CacheView;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.executor.DiskThreads;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.file.DiskThreads;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.file.WalFile;
 import io.epochlog.storage.manifest.Checkpoint;
 import io.epochlog.storage.segment.Extent;
 import java.io.IOException;

@@ -2,8 +2,9 @@ package io.epochlog.storage.wal;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.storage.BatchHeader;
 import io.epochlog.storage.cache.CacheView;
+import io.epochlog.storage.common.BitErrors;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package io.epochlog.storage.wal;
 
 import io.epochlog.runtime.disk.ProofFile;
+import io.epochlog.storage.file.WalCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,13 @@ package io.epochlog.storage.wal;
 
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.disk.Disk;
-import io.epochlog.storage.DamagedDataException;
 import io.epochlog.storage.cache.TailCache;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.file.AlignedBuffer;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.file.FileIo;
+import io.epochlog.storage.file.WalCursor;
+import io.epochlog.storage.file.WalFile;
 import io.epochlog.storage.segment.Extent;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,8 +3,7 @@ package io.epochlog.storage.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.OffsetGap;
-import io.epochlog.storage.TransactionBatches.Kind;
-import io.epochlog.storage.TransactionRange;
+import io.epochlog.storage.record.TransactionBatches.Kind;
 import org.junit.jupiter.api.Test;
 
 class TransactionTableTest {

@@ -1,4 +1,0 @@
-package io.epochlog.storage;
-
-/** An entry of an {@link EpochHistory}. */
-public record EpochEntry(int epoch, long startOffset) {}

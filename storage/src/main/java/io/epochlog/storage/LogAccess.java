@@ -1,8 +1,0 @@
-package io.epochlog.storage;
-
-/** The frequent uses of a {@link PartitionLog}. Each needs the objects of the previous one, and more. */
-public enum LogAccess {
-    CACHED_READ,
-    COMMIT,
-    APPEND
-}

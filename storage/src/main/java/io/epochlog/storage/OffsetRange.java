@@ -1,9 +1,0 @@
-package io.epochlog.storage;
-
-/** The offsets from {@code startOffset} to before {@code endOffset}. */
-public record OffsetRange(long startOffset, long endOffset) {
-    @Override
-    public String toString() {
-        return "[" + startOffset + "," + endOffset + ")";
-    }
-}

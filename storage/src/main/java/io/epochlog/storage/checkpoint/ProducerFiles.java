@@ -1,0 +1,138 @@
+package io.epochlog.storage.checkpoint;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.FileIo;
+import io.epochlog.storage.common.TransientReadException;
+import io.epochlog.storage.executor.DiskThreads;
+import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.log.StoreLoader;
+import io.epochlog.storage.producer.ProducerTable;
+import io.epochlog.storage.reader.SegmentReader;
+import io.epochlog.storage.snapshot.ProducerRun;
+import io.epochlog.storage.snapshot.ProducerRunWriter;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates the producer files that are too large to write in a checkpoint. Such a file is durable before a WAL entry or a
+ * checkpoint names it, and its creator ends with {@link #deleteFile} or {@link #deleteFileIfUnused}. State thread only.
+ */
+public final class ProducerFiles {
+    /** Above the IDs of the files that checkpoints create. */
+    public static final long MIN_FILE_ID = 1L << 59;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ProducerFiles.class);
+    private static final long MAX_FILES_PER_PROCESS = 1L << 36;
+
+    private final StoreContext context;
+    private final StoreJournal journal;
+    private final long firstFileId;
+    private final AtomicLong nextFileId;
+
+    /** Runs on the producer worker. The files that the log had at its submission exist until it ends. */
+    public interface Task<T> {
+        T writeRuns(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException;
+    }
+
+    public ProducerFiles(StoreContext context, StoreJournal journal, StoreLoader loader) {
+        this.context = context;
+        this.journal = journal;
+        // Each process takes a pseudorandom range of IDs, because a crash can leave a file and no record of its ID.
+        long seed = ProducerTable.computeHash(context.loop().getWallClockMs())
+                + loader.getWalEnd().sequence()
+                + loader.getCheckpoint().number();
+        firstFileId = MIN_FILE_ID + Math.floorMod(ProducerTable.computeHash(seed), MIN_FILE_ID - MAX_FILES_PER_PROCESS);
+        nextFileId = new AtomicLong(firstFileId);
+    }
+
+    /** Thread-safe. */
+    public boolean isCreatedByThisProcess(long fileId) {
+        return fileId >= firstFileId && fileId - firstFileId < MAX_FILES_PER_PROCESS;
+    }
+
+    /** Thread-safe. Compaction also takes these IDs, for the segments that it writes outside checkpoints. */
+    public long allocateFileId() {
+        return nextFileId.getAndIncrement();
+    }
+
+    public ProducerRunWriter createWriter(PartitionId partitionId) {
+        return new ProducerRunWriter(
+                context.disk(),
+                context.settings(),
+                context.metrics(),
+                partitionId,
+                journal.getState().getFeatureVersion(),
+                this::allocateFileId);
+    }
+
+    /**
+     * Runs {@code task}, syncs the file of its result, and deletes its other files.
+     *
+     * @param onFailure gets the damage, or null after another failure
+     */
+    public <T> void writeInBackground(
+            PartitionId partitionId,
+            Task<T> task,
+            Function<T, @Nullable ProducerRun> fileOfResult,
+            Consumer<T> onSuccess,
+            Consumer<@Nullable DamagedDataException> onFailure) {
+        DiskThreads.Worker worker = context.threads().getProducerWorker();
+        ProducerRunWriter writer = createWriter(partitionId);
+        worker.thread().execute(() -> {
+            try {
+                T result = task.writeRuns(worker.segmentReader(), writer);
+                ProducerRun file = fileOfResult.apply(result);
+                if (file != null) {
+                    syncFile(file.getPath(partitionId));
+                    writer.getCreatedPaths().remove(file.getPath(partitionId));
+                }
+                context.loop().execute(() -> onSuccess.accept(result));
+            } catch (DamagedDataException e) {
+                context.loop().execute(() -> onFailure.accept(e));
+            } catch (IOException | TransientReadException e) {
+                LOG.warn("Cannot write the producer state of partition={}: {}", partitionId, e.toString());
+                context.loop().execute(() -> onFailure.accept(null));
+            }
+            writer.getCreatedPaths().forEach(this::deletePath);
+        });
+    }
+
+    /** Blocks, so only disk threads call it. */
+    public void syncFile(String path) throws IOException {
+        try (DiskFile file = context.disk().open(path)) {
+            FileIo.syncFile(file, path);
+        }
+        FileIo.syncDirectory(context.disk(), DataDirectory.LOGS);
+    }
+
+    /** Deletion evidence: this process created {@code file}, and never passed it to a log. */
+    public void deleteFile(PartitionId partitionId, @Nullable ProducerRun file) {
+        if (file != null) {
+            context.threads().executeAfterReads(() -> deletePath(file.getPath(partitionId)));
+        }
+    }
+
+    /** Call after passing {@code file} to its log. The next checkpoint deletes it unless it names it. */
+    public void deleteFileIfUnused(PartitionId partitionId, @Nullable ProducerRun file) {
+        if (file != null) {
+            journal.getState().addOfferedFile(file.getPath(partitionId), partitionId);
+            journal.getCheckpointer().requestCleanup();
+        }
+    }
+
+    private void deletePath(String path) {
+        try {
+            context.disk().delete(path);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete path={}, which stays until a restart: {}", path, e.toString());
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package io.epochlog.storage.repair;
+
+import io.epochlog.storage.api.RepairPeers;
+import io.epochlog.storage.api.RepairSource;
+import io.epochlog.storage.checkpoint.StoreJournal;
+import io.epochlog.storage.executor.StoreContext;
+
+/** What the repairs of one store share. */
+record RepairContext(StoreContext store, StoreJournal journal, RepairSource localSource, RepairPeers peers) {}
