@@ -1,7 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionReply;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.node.NodeRuntime;

@@ -1,8 +1,8 @@
 package io.epochlog.groups;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.replication.LeaderListener;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.LeaderListener;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;

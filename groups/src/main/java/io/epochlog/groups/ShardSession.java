@@ -1,7 +1,7 @@
 package io.epochlog.groups;
 
-import io.epochlog.replication.AppendResult;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.AppendResult;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.common.ReadResult;

@@ -5,7 +5,7 @@ import io.epochlog.groups.transaction.TransactionCoordinator;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.MetadataRefresher;
+import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.FeatureVersion;

@@ -1,9 +1,9 @@
 package io.epochlog.groups;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.replication.AppendResult;
-import io.epochlog.replication.LeaderListener;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.AppendResult;
+import io.epochlog.replication.api.LeaderListener;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.storage.api.PartitionLog;

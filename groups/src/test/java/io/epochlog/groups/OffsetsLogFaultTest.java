@@ -3,7 +3,7 @@ package io.epochlog.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.api.AppendResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

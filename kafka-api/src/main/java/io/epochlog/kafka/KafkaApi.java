@@ -41,7 +41,7 @@ import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
 import io.epochlog.kafka.session.StartMode;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;

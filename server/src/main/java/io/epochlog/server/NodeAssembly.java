@@ -12,7 +12,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.raft.common.RaftSettings;
-import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.runtime.node.NodeRuntime;

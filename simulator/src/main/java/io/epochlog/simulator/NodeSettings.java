@@ -7,7 +7,7 @@ import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.raft.common.RaftSettings;
-import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.common.AdoptionSettings;
 import io.epochlog.storage.common.ScrubSettings;

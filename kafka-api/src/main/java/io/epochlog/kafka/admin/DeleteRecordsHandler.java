@@ -11,7 +11,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

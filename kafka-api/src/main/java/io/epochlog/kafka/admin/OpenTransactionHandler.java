@@ -4,7 +4,7 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -18,7 +18,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochEntry;

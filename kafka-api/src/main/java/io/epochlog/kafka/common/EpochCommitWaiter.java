@@ -1,7 +1,7 @@
 package io.epochlog.kafka.common;
 
-import io.epochlog.replication.LeaderListener;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.LeaderListener;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.common;
 
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.MetadataRefresher;
+import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.runtime.EventLoop;
 import java.util.function.Consumer;
 

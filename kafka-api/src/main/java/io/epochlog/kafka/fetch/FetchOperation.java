@@ -8,7 +8,7 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.FetchResponseData;

@@ -2,7 +2,7 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.Prefetchable;
 import java.util.List;

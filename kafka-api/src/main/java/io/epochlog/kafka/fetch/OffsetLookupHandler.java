@@ -11,7 +11,7 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.TimestampLookup;
 import java.util.function.Consumer;

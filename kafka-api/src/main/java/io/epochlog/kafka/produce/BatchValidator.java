@@ -1,6 +1,6 @@
 package io.epochlog.kafka.produce;
 
-import io.epochlog.replication.RecordSummary;
+import io.epochlog.replication.api.RecordSummary;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordCursor;
 import io.epochlog.storage.record.RecordFormatException;

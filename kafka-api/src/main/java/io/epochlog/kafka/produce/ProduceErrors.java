@@ -2,7 +2,7 @@ package io.epochlog.kafka.produce;
 
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.api.AppendResult;
 import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;

@@ -1,6 +1,6 @@
 package io.epochlog.kafka.produce;
 
-import io.epochlog.replication.RecordSummary;
+import io.epochlog.replication.api.RecordSummary;
 import java.util.ArrayList;
 import java.util.List;
 

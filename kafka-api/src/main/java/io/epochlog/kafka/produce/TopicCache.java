@@ -6,7 +6,7 @@ import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.operator.OperatorProtocol;
-import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;

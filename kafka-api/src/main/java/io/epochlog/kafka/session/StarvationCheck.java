@@ -2,7 +2,7 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.replication.LocalReplicas;
+import io.epochlog.replication.replica.LocalReplicas;
 
 /**
  * Decides when a broker without CPU time disconnects its clients. Once it leads nothing, it can only refuse their queued

@@ -8,7 +8,7 @@ import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
-import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.api.AppendResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -7,7 +7,7 @@ import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.AppendResult;
+import io.epochlog.replication.api.AppendResult;
 import io.epochlog.storage.common.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;

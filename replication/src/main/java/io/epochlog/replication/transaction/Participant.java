@@ -1,7 +1,7 @@
 package io.epochlog.replication.transaction;
 
-import io.epochlog.replication.AppendResult;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.AppendResult;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.transaction.TransactionReply.Status;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;

@@ -2,9 +2,9 @@ package io.epochlog.replication.transaction;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.replication.AppendResult;
-import io.epochlog.replication.MetadataRefresher;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.AppendResult;
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;

@@ -1,6 +1,6 @@
 package io.epochlog.replication.transaction;
 
-import io.epochlog.replication.AppendCallback;
+import io.epochlog.replication.api.AppendCallback;
 import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 

@@ -8,7 +8,7 @@ import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.raft.common.RaftSettings;
-import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.KeySpelling;
 import io.epochlog.runtime.OperatorException;

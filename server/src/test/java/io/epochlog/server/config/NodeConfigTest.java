@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
-import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import java.io.IOException;

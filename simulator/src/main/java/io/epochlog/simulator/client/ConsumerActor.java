@@ -2,7 +2,7 @@ package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.CommittedLog;

@@ -2,8 +2,8 @@ package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.replication.AppendResult;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.AppendResult;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;
 import java.nio.ByteBuffer;

@@ -15,35 +15,35 @@ enum Mutation {
     R1_DAMAGED_LOG_START_IS_APPLIED(
             "deleted the records below",
             Patch.replaceCall(
-                    "replication.Follower#getLogStartLimit -> getLogStartLimit",
+                    "replication.follower.Follower#getLogStartLimit -> getLogStartLimit",
                     (code, _) -> code.pop2().loadConstant(Long.MAX_VALUE)),
             Patch.overrideResult("runtime.network.MessageFraming#readMessage -> isIntact", true)),
     R2_RESTARTED_BROKER_STAYS_MEMBER(Patch.redirectCall(
             "controller.LeaderElections#reconcilePartition -> listCleanCandidates", "listCandidatesByBrokerId")),
     R3_POSITION_OMITS_EMPTY_EPOCHS(Patch.redirectCall(
-            "replication.RecoveryCandidate#reportPosition -> getEndPosition", "getLastRecordPosition")),
-    R3_COMMIT_WITHOUT_EPOCH_START(
-            Patch.redirectCall("replication.InSyncSet#computeCommitOffset -> getOffsetInEpoch", "getOffsetInAnyEpoch")),
+            "replication.replica.RecoveryCandidate#reportPosition -> getEndPosition", "getLastRecordPosition")),
+    R3_COMMIT_WITHOUT_EPOCH_START(Patch.redirectCall(
+            "replication.leader.InSyncSet#computeCommitOffset -> getOffsetInEpoch", "getOffsetInAnyEpoch")),
     R5_COMMIT_SKIPS_STALLED_MEMBER(
-            Patch.renameCall("replication.InSyncSet#computeCommitOffset -> isRequired", "isHealthyMember")),
+            Patch.renameCall("replication.leader.InSyncSet#computeCommitOffset -> isRequired", "isHealthyMember")),
     R5_FOLLOWER_REPORTS_UNSYNCED_END(Patch.replaceCall(
-            "replication.FollowerSession$Link#acknowledgeWhenDurable -> awaitDurable",
+            "replication.follower.FollowerSession$Link#acknowledgeWhenDurable -> awaitDurable",
             (code, _) -> code.swap()
                     .pop()
                     .invokeinterface(ClassDesc.of("java.lang.Runnable"), "run", ConstantDescs.MTD_void))),
     /** The leader refuses the diverging fetch that follows, so the effect is a follower that never catches up. */
     R6_SINGLE_LOOKUP_ROUND(Patch.replaceCall(
-            "replication.TruncationSearch#applyAnswers -> applyRound",
+            "replication.follower.TruncationSearch#applyAnswers -> applyRound",
             (code, call) -> code.with(call)
                     .aload(0)
                     .iconst_1()
                     .putfield(call.owner().asSymbol(), "complete", ConstantDescs.CD_boolean))),
     R6_TRUNCATION_TO_HIGH_WATERMARK(Patch.replaceCall(
-            "replication.Follower#handleAnswer -> getResult", (code, call) -> {
+            "replication.follower.Follower#handleAnswer -> getResult", (code, call) -> {
                 code.with(call)
                         .aload(0)
                         .getfield(
-                                ClassDesc.of("io.epochlog.replication.Follower"),
+                                ClassDesc.of("io.epochlog.replication.follower.Follower"),
                                 "log",
                                 ClassDesc.of(PartitionLog.class.getName()));
                 Patch.invokeMutantCode(code, "limitToHighWatermark");
@@ -70,7 +70,7 @@ enum Mutation {
     R11_STAMPS_ARE_NOT_EXTRAPOLATED(
             "deleted the records below",
             Patch.replaceCall(
-                    "replication.RetentionClock#getUpperBoundMs -> getUpperBoundMs",
+                    "replication.clock.RetentionClock#getUpperBoundMs -> getUpperBoundMs",
                     (code, call) -> code.invokevirtual(
                                     call.owner().asSymbol(),
                                     "findLatestTimeMs",
@@ -81,8 +81,8 @@ enum Mutation {
                                     MethodTypeDesc.of(ConstantDescs.CD_long)))),
     R11_AGE_BY_OWN_CLOCK(
             "deleted the records below",
-            Patch.overrideResult("replication.RetentionClock#areStampsTrusted -> usesRetentionTime", true),
-            Patch.replaceCall("replication.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
+            Patch.overrideResult("replication.clock.RetentionClock#areStampsTrusted -> usesRetentionTime", true),
+            Patch.replaceCall("replication.clock.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
     R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK(
             "reuses an offset",
             Patch.renameCall("replication.ReplicaSet#reportDeletedEnd -> getLogEndOffset", "getHighWatermark")),
@@ -114,10 +114,11 @@ enum Mutation {
     DEDUPLICATION_BY_SEQUENCE_ALONE(
             Patch.overrideResult("storage.producer.RecordComparison#compareRecords -> compareContent", true)),
     RENUMBERED_BATCH_APPENDED_UNREAD(
-            Patch.overrideResult("replication.SequencePolicy#decideBatch -> startsHigherEpoch", false)),
-    SEQUENCE_GAP_NEVER_SKIPPED(Patch.overrideResult("replication.SequencePolicy#decideBatch -> isRepeated", false)),
-    DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(
-            Patch.redirectCall("replication.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
+            Patch.overrideResult("replication.leader.SequencePolicy#decideBatch -> startsHigherEpoch", false)),
+    SEQUENCE_GAP_NEVER_SKIPPED(
+            Patch.overrideResult("replication.leader.SequencePolicy#decideBatch -> isRepeated", false)),
+    DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(Patch.redirectCall(
+            "replication.leader.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
     FORCED_ELECTION_REUSES_OFFSETS(
             "reuses offset", Patch.redirectCall("controller.PartitionTransitions#beginEpoch -> addGap", "addNoGap")),
     FORCED_LEADER_KEEPS_DIVERGED_TAIL(
@@ -141,23 +142,23 @@ enum Mutation {
     ADDED_REPLICA_PREVENTS_HANDOVER(
             "hands over",
             Patch.replaceCall(
-                    "replication.InSyncSet#isCutOff -> size",
+                    "replication.leader.InSyncSet#isCutOff -> size",
                     (code, _) -> code.pop().iconst_0()),
-            Patch.replaceCall("replication.InSyncSet#isCutOff -> or", (code, _) -> code.pop())),
+            Patch.replaceCall("replication.leader.InSyncSet#isCutOff -> or", (code, _) -> code.pop())),
     ARRIVING_BYTES_ARE_NO_PROGRESS(
             "a large batch commits",
-            Patch.overrideResult("replication.Subscription#sendCachedRun -> isLarge", false),
-            Patch.overrideResult("replication.Subscription#sendBatches -> isLarge", false),
+            Patch.overrideResult("replication.leader.Subscription#sendCachedRun -> isLarge", false),
+            Patch.overrideResult("replication.leader.Subscription#sendBatches -> isLarge", false),
             Patch.replaceCall(
-                    "replication.FollowerSession$Link#handlePartialMessage -> getActiveMs",
+                    "replication.follower.FollowerSession$Link#handlePartialMessage -> getActiveMs",
                     (code, _) -> code.pop().lconst_0())),
     SUPERSEDED_PROCESS_REPLACES_SESSION(
             "joins every ISR",
-            Patch.overrideResult("replication.LeaderSession$Handshake#openSession -> isSuperseded", false)),
+            Patch.overrideResult("replication.leader.LeaderSession$Handshake#openSession -> isSuperseded", false)),
     SLOW_BROKER_IS_NOT_MARKED(
             "leaves every ISR", Patch.overrideResult("controller.SlowBrokerPolicy#runRound -> justifiesMark", false)),
     SLOW_BROKER_NEVER_REJOINS(
-            "P5", Patch.overrideResult("replication.InSyncSet#reviewMembers -> hasEnoughFastMembers", true)),
+            "P5", Patch.overrideResult("replication.leader.InSyncSet#reviewMembers -> hasEnoughFastMembers", true)),
     CACHED_ABORTS_ARE_OMITTED(
             "transaction",
             Patch.replaceCall(
@@ -191,7 +192,7 @@ enum Mutation {
             Patch.overrideResult("groups.transaction.TransactionCoordinator#getCheckedRegistration -> equals", true)),
     ABORTED_BATCH_STANDS_FOR_ITS_REPETITION(
             "belongs to attemptId",
-            Patch.overrideResult("replication.SequencePolicy#decideBatch -> isOutsideTransaction", false)),
+            Patch.overrideResult("replication.leader.SequencePolicy#decideBatch -> isOutsideTransaction", false)),
     FAILOVER_ABANDONS_MARKERS(
             "progress",
             Patch.overrideResult("groups.transaction.TransactionCoordinator#resumeTransactions -> isEnding", false)),
@@ -208,17 +209,18 @@ enum Mutation {
     COMPACTION_HORIZON_PASSES_ABSENT_REPLICA(
             "superseded, deleted or aborted",
             Patch.replaceCall(
-                    "replication.LeaderCompaction#advanceHorizon -> findLowestCleanedOffset",
+                    "replication.leader.LeaderCompaction#advanceHorizon -> findLowestCleanedOffset",
                     (code, _) -> code.swap()
                             .pop()
                             .invokevirtual(
                                     ClassDesc.of(CompactionState.class.getName()),
                                     "cleanedOffset",
                                     MethodTypeDesc.of(ConstantDescs.CD_long))),
-            Patch.overrideResult("replication.FollowerCompaction#handleLeaderState -> isBehindHorizonOf", false)),
+            Patch.overrideResult(
+                    "replication.follower.FollowerCompaction#handleLeaderState -> isBehindHorizonOf", false)),
     LINEAGE_IGNORED(
             "was told to continue",
-            Patch.overrideResult("replication.DivergenceLookup#searchLineage -> isEmpty", true));
+            Patch.overrideResult("replication.replica.DivergenceLookup#searchLineage -> isEmpty", true));
 
     final List<Patch> patches;
 

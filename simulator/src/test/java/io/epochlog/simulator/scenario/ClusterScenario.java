@@ -8,7 +8,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.simulator.SimulatedCluster;

@@ -6,7 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.replication.ReplicationSettings;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.RetriedAppend;
 import java.nio.ByteBuffer;

@@ -6,7 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.HashSet;

@@ -6,7 +6,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.replication.PartitionLeader;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.epoch.EpochEntry;

@@ -23,7 +23,7 @@ public record Patch(
     /** The class whose static methods the patches call. */
     static final ScopedValue<Class<?>> MUTANT_CODE = ScopedValue.newInstance();
 
-    /** Parses a call site such as {@code "replication.Leader#review -> failOverdue"}. */
+    /** Parses a call site such as {@code "replication.leader.Leader#review -> failOverdue"}. */
     public static Patch replaceCall(String callSite, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
         String[] parts = callSite.split("#| -> ", -1);
         return new Patch("io.epochlog." + parts[0], parts[1], parts[2], replacement);

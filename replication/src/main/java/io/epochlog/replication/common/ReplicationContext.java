@@ -1,0 +1,62 @@
+package io.epochlog.replication.common;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.api.ReplicationSettings;
+import io.epochlog.replication.clock.ActiveClock;
+import io.epochlog.replication.clock.MedianClock;
+import io.epochlog.replication.clock.RetentionClock;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.storage.api.LogStore;
+
+/** What the roles of one broker incarnation share. */
+public record ReplicationContext(
+        BrokerIncarnation identity,
+        NodeRuntime runtime,
+        ReplicationSettings settings,
+        ControllerChannel controller,
+        MetadataRefresher refresher,
+        LogStore store,
+        ActiveClock clock,
+        MedianClock medianClock,
+        RetentionClock retentionClock,
+        ProposalSender proposals,
+        PlannedLosses plannedLosses,
+        RetentionChannel retentionChannel,
+        ReplicationMetrics metrics) {
+    public EventLoop getLoop() {
+        return runtime.loop();
+    }
+
+    public boolean isConfirmedByController() {
+        return getLoop().getMonotonicMs() - controller.getLastConfirmationMs()
+                < ReplicationSettings.CONFIRMATION_TIMEOUT_MS;
+    }
+
+    /** Returns whether the partition is an offsets log, whose later records replace the deleted ones. */
+    public boolean isOffsetsLog(PartitionId partitionId) {
+        Topic topic = controller.getImage().findTopic(partitionId.topicId());
+        return topic != null && topic.isInternal();
+    }
+
+    /** R11: returns the time against which record timestamps are validated. */
+    public long getAppendTimeMs() {
+        return medianClock.getAppendTimeMs();
+    }
+
+    /** P4: a marker from the future would make each new batch a possible retry once the marker has expired. */
+    public long getMarkerTimestampMs() {
+        return Math.min(getAppendTimeMs(), retentionClock.getUpperBoundMs());
+    }
+
+    /** A stopping broker drains first, and the controller then fails it without any delay. */
+    public boolean isDraining() {
+        BrokerState broker = controller.getImage().findBroker(identity.brokerId());
+        return broker != null && broker.draining();
+    }
+}

@@ -1,0 +1,97 @@
+package io.epochlog.replication.leader;
+
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.control.FollowerReport;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Compares the delays of one leader's followers. Each is compared with the slowest of the others, so neither a slow
+ * leader, nor an overloaded cluster, nor the two followers of a hot partition yield a slow one. Confined to the state thread.
+ */
+final class FollowerComparison {
+    /** A single pause below the stall timeout touches at most two windows. */
+    private static final int MIN_SLOW_WINDOW_COUNT = 3;
+
+    private static final long MIN_SLOW_DELAY_MS = 30;
+    private static final int MIN_SLOW_RATIO = 3;
+
+    /** The lower thresholds for a follower that the metadata already marks. */
+    private static final long MIN_MARKED_DELAY_MS = 20;
+
+    private static final int MIN_MARKED_RATIO = 2;
+
+    private final Map<BrokerIncarnation, Entry> entries = new LinkedHashMap<>();
+
+    /** A meter outlives its session, because a slow follower's sessions time out. */
+    DelayMeter getMeter(BrokerIncarnation follower) {
+        return entries.computeIfAbsent(follower, Entry::new).meter;
+    }
+
+    /** Ends a window of every meter. {@code statusSource} gives the present status of each follower. */
+    FollowerReport compareFollowers(long nowMs, Function<BrokerIncarnation, Status> statusSource) {
+        for (Entry entry : entries.values()) {
+            entry.status = statusSource.apply(entry.follower);
+            entry.disconnectedWindowCount = entry.status == Status.DISCONNECTED ? entry.disconnectedWindowCount + 1 : 0;
+            entry.meter.endWindow(nowMs, entry.status == Status.STARTING);
+        }
+        entries.values().removeIf(entry -> entry.disconnectedWindowCount > DelayMeter.WINDOW_COUNT);
+        FollowerReport report = new FollowerReport(new ArrayList<>(), new ArrayList<>());
+        List<Entry> measured =
+                entries.values().stream().filter(Entry::isMeasured).toList();
+        for (Entry entry : measured) {
+            List<DelayMeter> peers = measured.stream()
+                    .filter(peer -> !peer.equals(entry) && peer.status != Status.MARKED)
+                    .map(peer -> peer.meter)
+                    .toList();
+            if (!peers.isEmpty()) {
+                (isSlow(entry, peers) ? report.slowFollowers() : report.otherFollowers()).add(entry.follower);
+            }
+        }
+        return report;
+    }
+
+    private static boolean isSlow(Entry entry, List<DelayMeter> peers) {
+        if (entry.status == Status.MARKED) {
+            // The first rank covers rare freezes, and the last a steady delay beside a pause that all followers share.
+            return IntStream.of(1, MIN_SLOW_WINDOW_COUNT)
+                    .anyMatch(rank -> entry.meter.getDelayMs(rank)
+                            >= Math.max(MIN_MARKED_DELAY_MS, MIN_MARKED_RATIO * getMaxDelayMs(peers, rank)));
+        }
+        // An overload can reach the peers one window later.
+        return entry.meter.getUnexpectedDelayMs(MIN_SLOW_WINDOW_COUNT)
+                >= Math.max(MIN_SLOW_DELAY_MS, MIN_SLOW_RATIO * getMaxDelayMs(peers, MIN_SLOW_WINDOW_COUNT - 1));
+    }
+
+    private static long getMaxDelayMs(List<DelayMeter> meters, int rank) {
+        return meters.stream().mapToLong(meter -> meter.getDelayMs(rank)).max().orElseThrow();
+    }
+
+    enum Status {
+        NORMAL,
+        /** It is catching up or warming up, and commits do not wait for it. */
+        STARTING,
+        /** The metadata marks it as slow. */
+        MARKED,
+        DISCONNECTED
+    }
+
+    private static final class Entry {
+        private final BrokerIncarnation follower;
+        private final DelayMeter meter = new DelayMeter();
+        private Status status = Status.STARTING;
+        private int disconnectedWindowCount;
+
+        Entry(BrokerIncarnation follower) {
+            this.follower = follower;
+        }
+
+        boolean isMeasured() {
+            return disconnectedWindowCount <= 1 && meter.getWindowCount() >= MIN_SLOW_WINDOW_COUNT;
+        }
+    }
+}
