@@ -1,8 +1,14 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.AbandonedDisks;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.election.RecoveryElections;
+import io.epochlog.controller.election.UnconfirmedBrokers;
+import io.epochlog.controller.membership.ProposalInbox;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.controller.publish.DeltaLog;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;

@@ -1,8 +1,11 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.BrokerReports;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.controller.publish.DeltaLog;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;

@@ -1,7 +1,21 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.AbandonedDisks;
+import io.epochlog.controller.common.BrokerReports;
+import io.epochlog.controller.common.ControllerMetrics;
+import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.controller.election.RollbackGuard;
+import io.epochlog.controller.health.ExitEvidence;
 import io.epochlog.controller.protocol.InitializationMessage;
 import io.epochlog.controller.protocol.MetadataReport;
+import io.epochlog.controller.publish.DeltaLog;
+import io.epochlog.controller.publish.MetadataService;
+import io.epochlog.controller.quorum.CommitLatencyCheck;
+import io.epochlog.controller.quorum.ReachabilityCheck;
+import io.epochlog.controller.quorum.RestoredLeaderCheck;
+import io.epochlog.controller.recovery.DescentGuard;
+import io.epochlog.controller.recovery.InitializationResponder;
+import io.epochlog.controller.recovery.RunningControllerResponder;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerState;

@@ -1,7 +1,23 @@
 package io.epochlog.controller;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochlog.controller.admin.FirstOffsets;
+import io.epochlog.controller.admin.TopicOperations;
+import io.epochlog.controller.balance.Reassignments;
+import io.epochlog.controller.common.ControllerMetrics;
+import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.common.WriteQueue;
+import io.epochlog.controller.election.LeaderElections;
+import io.epochlog.controller.election.RecoveryElections;
+import io.epochlog.controller.health.ExitEvidence;
+import io.epochlog.controller.health.FailureDetector;
+import io.epochlog.controller.membership.BrokerMembership;
+import io.epochlog.controller.membership.ProposalHandler;
+import io.epochlog.controller.membership.ProposalInbox;
+import io.epochlog.controller.placement.ReplicaPlacer;
 import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.publish.DeltaLog;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
 import io.epochlog.metadata.BrokerIncarnation;

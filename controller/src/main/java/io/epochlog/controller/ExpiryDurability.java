@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.RequestException;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.BrokerIncarnation;

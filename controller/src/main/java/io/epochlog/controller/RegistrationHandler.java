@@ -1,5 +1,8 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.health.FailureDetector;
+import io.epochlog.controller.health.ProcessProbe;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.state.BrokerEvidence;

@@ -1,5 +1,8 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.RequestException;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.recovery.BarrierTracker;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;

@@ -2,6 +2,7 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;

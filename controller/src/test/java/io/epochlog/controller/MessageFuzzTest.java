@@ -2,6 +2,8 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.placement.ReplicaPlacerTest;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.RecordList;

@@ -2,6 +2,11 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.common.ControllerMetrics;
+import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.election.LeaderElections;
+import io.epochlog.controller.placement.ReplicaPlacerTest;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;

@@ -2,6 +2,10 @@ package io.epochlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.controller.admin.TopicIdRetirement;
+import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.recovery.RecoverySnapshot;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.MetadataImage;

@@ -3,6 +3,7 @@ package io.epochlog.controller;
 import io.epochlog.controller.client.BrokerDiskStatus;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.controller.election.LeaderElections;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;
@@ -31,29 +32,29 @@ import java.util.UUID;
  * A broker without logs: the production client, a disk described by fields, and the proposals that replicas send. Its
  * followers are always caught up.
  */
-final class TestBroker implements BrokerDiskStatus {
+public final class TestBroker implements BrokerDiskStatus {
     private static final long RESEND_INTERVAL_MS = 250;
 
-    final SimulatedNode node;
-    final int brokerId;
-    final Map<PartitionId, LogPosition> positions = new HashMap<>();
-    final List<MetadataUpdate> updates = new ArrayList<>();
-    ControllerClient client;
-    UUID clusterId;
-    UUID directoryId;
-    WalPosition walPosition = new WalPosition(0, 0);
-    long metadataIndex;
-    long walStallMs;
-    boolean diskFull;
+    public final SimulatedNode node;
+    public final int brokerId;
+    public final Map<PartitionId, LogPosition> positions = new HashMap<>();
+    public final List<MetadataUpdate> updates = new ArrayList<>();
+    public ControllerClient client;
+    public UUID clusterId;
+    public UUID directoryId;
+    public WalPosition walPosition = new WalPosition(0, 0);
+    public long metadataIndex;
+    public long walStallMs;
+    public boolean diskFull;
     /** Whether connections to the peer port are refused although the process runs, as by a firewall. */
-    boolean refusesConnections;
+    public boolean refusesConnections;
 
-    List<PartitionId> damagedPartitions = List.of();
+    public List<PartitionId> damagedPartitions = List.of();
     /** Whether each log is reported as an offsets log that lacks the copy of a compaction. */
-    boolean reportsIncompleteLogs;
+    public boolean reportsIncompleteLogs;
 
-    boolean startsEpochs = true;
-    boolean changesIsr = true;
+    public boolean startsEpochs = true;
+    public boolean changesIsr = true;
 
     private final TestCluster cluster;
     private final List<UUID> provenProcessIds = new ArrayList<>();
@@ -65,7 +66,7 @@ final class TestBroker implements BrokerDiskStatus {
         wipeDisk();
     }
 
-    void startProcess() {
+    public void startProcess() {
         NodeRuntime runtime = AliasedNetwork.startRuntime(node);
         ProofFile proofFile = runtime.proofDirectory().openFile("test");
         if (!proofFile.readContent().hasRemaining()) {
@@ -114,7 +115,7 @@ final class TestBroker implements BrokerDiskStatus {
                 });
     }
 
-    void wipeDisk() {
+    public void wipeDisk() {
         node.getDisk().wipe();
         provenProcessIds.clear();
         directoryId = new UUID(cluster.simulation.getRandom().nextLong(), 0);
@@ -124,7 +125,7 @@ final class TestBroker implements BrokerDiskStatus {
         positions.clear();
     }
 
-    BrokerIncarnation getIdentity() {
+    public BrokerIncarnation getIdentity() {
         return client.getIdentity();
     }
 

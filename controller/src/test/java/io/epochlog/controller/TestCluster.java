@@ -1,5 +1,6 @@
 package io.epochlog.controller;
 
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.controller.recovery.ClusterInitialization;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
@@ -24,28 +25,28 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /** Three production controllers and {@link TestBroker}s numbered from 1, on a simulated network. */
-final class TestCluster {
-    static final List<Integer> CONTROLLER_IDS = List.of(9001, 9002, 9003);
+public final class TestCluster {
+    public static final List<Integer> CONTROLLER_IDS = List.of(9001, 9002, 9003);
     static final long TIMEOUT_MS = 20_000;
     private static final int OPERATOR_NODE_ID = 8_000;
 
     /** Leadership stays where an election put it. */
-    static final ControllerSettings WITHOUT_BALANCING =
+    public static final ControllerSettings WITHOUT_BALANCING =
             ControllerSettings.DEFAULTS.withLeaderBalance(new ControllerSettings.LeaderBalance(250, 0, 0, 0, 0));
 
-    final Simulation simulation;
+    public final Simulation simulation;
     final Map<Integer, Endpoint> voters = new TreeMap<>();
-    final Map<Integer, ControllerNode> controllers = new TreeMap<>();
-    final Map<Integer, TestBroker> brokers = new TreeMap<>();
-    RaftSettings raftSettings = RaftSettings.DEFAULTS.withSnapshotIntervalEntries(16);
+    public final Map<Integer, ControllerNode> controllers = new TreeMap<>();
+    public final Map<Integer, TestBroker> brokers = new TreeMap<>();
+    public RaftSettings raftSettings = RaftSettings.DEFAULTS.withSnapshotIntervalEntries(16);
     private final ControllerSettings settings;
     private MetadataImage latestImage = MetadataImage.EMPTY;
 
-    TestCluster(int brokerCount) {
+    public TestCluster(int brokerCount) {
         this(1, brokerCount, WITHOUT_BALANCING);
     }
 
-    TestCluster(long seed, int brokerCount, ControllerSettings settings) {
+    public TestCluster(long seed, int brokerCount, ControllerSettings settings) {
         this.settings = settings;
         simulation = new Simulation(seed);
         CONTROLLER_IDS.forEach(controllerId -> voters.put(controllerId, new Endpoint("localhost", controllerId)));
@@ -61,7 +62,7 @@ final class TestCluster {
         runForMs(2_000);
     }
 
-    static Map<PartitionId, PartitionState> listPartitions(MetadataImage image) {
+    public static Map<PartitionId, PartitionState> listPartitions(MetadataImage image) {
         Map<PartitionId, PartitionState> partitions = new LinkedHashMap<>();
         for (Topic topic : image.getTopics()) {
             int index = 0;
@@ -72,19 +73,19 @@ final class TestCluster {
         return partitions;
     }
 
-    void startController(int controllerId) {
+    public void startController(int controllerId) {
         controllers.put(
                 controllerId,
                 ControllerNode.start(
                         AliasedNetwork.startRuntime(simulation.getNode(controllerId)), voters, settings, raftSettings));
     }
 
-    TestBroker getBroker(int machineId) {
+    public TestBroker getBroker(int machineId) {
         return brokers.computeIfAbsent(machineId, id -> new TestBroker(this, id));
     }
 
     /** Returns -1 if no running controller is active. */
-    int getActiveId() {
+    public int getActiveId() {
         return CONTROLLER_IDS.stream()
                 .filter(id -> simulation.getNode(id).isRunning()
                         && controllers.get(id).isActive())
@@ -93,7 +94,7 @@ final class TestCluster {
     }
 
     /** Returns the newest image that any controller has had. */
-    MetadataImage getImage() {
+    public MetadataImage getImage() {
         for (ControllerNode controller : controllers.values()) {
             latestImage =
                     controller.getImage().getIndex() > latestImage.getIndex() ? controller.getImage() : latestImage;
@@ -101,46 +102,46 @@ final class TestCluster {
         return latestImage;
     }
 
-    PartitionState getPartition(PartitionId partitionId) {
+    public PartitionState getPartition(PartitionId partitionId) {
         return getImage().findPartition(partitionId);
     }
 
     /** Returns -1 for a leaderless partition. */
-    int getLeaderId(PartitionId partitionId) {
+    public int getLeaderId(PartitionId partitionId) {
         BrokerIncarnation leader = getPartition(partitionId).leader();
         return leader == null ? -1 : leader.brokerId();
     }
 
-    List<Integer> listIsrIds(PartitionId partitionId) {
+    public List<Integer> listIsrIds(PartitionId partitionId) {
         return getPartition(partitionId).isr().stream()
                 .map(BrokerIncarnation::brokerId)
                 .sorted()
                 .toList();
     }
 
-    boolean isLive(int brokerId) {
+    public boolean isLive(int brokerId) {
         return getImage().findBroker(brokerId).live();
     }
 
-    long getControllerCount(String metricName) {
+    public long getControllerCount(String metricName) {
         return CONTROLLER_IDS.stream()
                 .mapToLong(id -> simulation.getNode(id).getMetrics().getCount(metricName))
                 .sum();
     }
 
     /** Returns the elapsed time. */
-    long waitUntil(BooleanSupplier condition) {
+    public long waitUntil(BooleanSupplier condition) {
         long startMs = simulation.getNowMs();
         simulation.runUntil(condition, TIMEOUT_MS);
         return simulation.getNowMs() - startMs;
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         simulation.runForMs(durationMs);
     }
 
     /** Sends {@code request} from the last running broker. */
-    ControllerReply sendRequest(ControllerRequest request) {
+    public ControllerReply sendRequest(ControllerRequest request) {
         AtomicReference<ControllerReply> reply = new AtomicReference<>();
         brokers.values().stream()
                 .filter(broker -> broker.node.isRunning() && !broker.node.isPaused())
@@ -152,16 +153,16 @@ final class TestCluster {
         return reply.get();
     }
 
-    ControllerError getError(ControllerRequest request) {
+    public ControllerError getError(ControllerRequest request) {
         return sendRequest(request) instanceof ControllerReply.Failure failure ? failure.error() : ControllerError.NONE;
     }
 
-    UUID createTopic(String name, int partitionCount) {
+    public UUID createTopic(String name, int partitionCount) {
         return createTopic(new ControllerRequest.CreateTopic(
                 createTopicId(), name, partitionCount, -1, List.of(), Map.of(), false));
     }
 
-    PartitionId createPartition(Integer... replicas) {
+    public PartitionId createPartition(Integer... replicas) {
         UUID topicId = createTopicId();
         return new PartitionId(
                 createTopic(new ControllerRequest.CreateTopic(
@@ -169,28 +170,28 @@ final class TestCluster {
                 0);
     }
 
-    UUID createTopicId() {
+    public UUID createTopicId() {
         return new UUID(simulation.getRandom().nextLong(), 0);
     }
 
-    void killBrokers(int... brokerIds) {
+    public void killBrokers(int... brokerIds) {
         Arrays.stream(brokerIds).forEach(brokerId -> getBroker(brokerId).node.kill());
         waitUntil(() -> Arrays.stream(brokerIds).noneMatch(this::isLive));
     }
 
     /** Stops the brokers at one instant, so that none of them changes an ISR afterwards. */
-    void cutPower(int... brokerIds) {
+    public void cutPower(int... brokerIds) {
         Arrays.stream(brokerIds).forEach(brokerId -> getBroker(brokerId).node.losePower());
         waitUntil(() -> Arrays.stream(brokerIds).noneMatch(this::isLive));
     }
 
-    void startBrokers(int... brokerIds) {
+    public void startBrokers(int... brokerIds) {
         Arrays.stream(brokerIds).forEach(brokerId -> getBroker(brokerId).startProcess());
         waitUntil(() -> Arrays.stream(brokerIds)
                 .allMatch(brokerId -> getBroker(brokerId).getIdentity() != null));
     }
 
-    void failOverController() {
+    public void failOverController() {
         int controllerId = getActiveId();
         simulation.getNode(controllerId).kill();
         waitUntil(() -> getActiveId() >= 0);

@@ -1,8 +1,8 @@
 package io.epochlog.simulator;
 
 import io.epochlog.broker.BrokerSettings;
-import io.epochlog.controller.ControllerSettings;
 import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;

@@ -1,7 +1,7 @@
 package io.epochlog.cli.operator;
 
 import io.epochlog.cli.AdminCommand;
-import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.Map;

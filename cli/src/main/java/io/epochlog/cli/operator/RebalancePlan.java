@@ -2,7 +2,7 @@ package io.epochlog.cli.operator;
 
 import io.epochlog.cli.CommandException;
 import io.epochlog.cli.Table;
-import io.epochlog.controller.RebalancePlanner;
+import io.epochlog.controller.placement.RebalancePlanner;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;

@@ -1,6 +1,5 @@
 package io.epochlog.controller.recovery;
 
-import io.epochlog.controller.RecoverySnapshot;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.controller.protocol.RecoveryMessage;
 import io.epochlog.controller.protocol.RecoveryMessage.StoredImage;

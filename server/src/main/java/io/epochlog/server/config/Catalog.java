@@ -3,8 +3,8 @@ package io.epochlog.server.config;
 import static io.epochlog.server.config.ValueType.createChoice;
 import static io.epochlog.server.config.ValueType.createRange;
 
-import io.epochlog.controller.ControllerSettings;
 import io.epochlog.controller.client.ControllerClientSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.groups.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.raft.common.RaftSettings;

@@ -19,7 +19,8 @@ enum Mutation {
                     (code, _) -> code.pop2().loadConstant(Long.MAX_VALUE)),
             Patch.overrideResult("runtime.network.MessageFraming#readMessage -> isIntact", true)),
     R2_RESTARTED_BROKER_STAYS_MEMBER(Patch.redirectCall(
-            "controller.LeaderElections#reconcilePartition -> listCleanCandidates", "listCandidatesByBrokerId")),
+            "controller.election.LeaderElections#reconcilePartition -> listCleanCandidates",
+            "listCandidatesByBrokerId")),
     R3_POSITION_OMITS_EMPTY_EPOCHS(Patch.redirectCall(
             "replication.replica.RecoveryCandidate#reportPosition -> getEndPosition", "getLastRecordPosition")),
     R3_COMMIT_WITHOUT_EPOCH_START(Patch.redirectCall(
@@ -48,21 +49,23 @@ enum Mutation {
                                 ClassDesc.of(PartitionLog.class.getName()));
                 Patch.invokeMutantCode(code, "limitToHighWatermark");
             })),
-    R8_FIRST_REPORT_WINS(Patch.overrideResult("controller.RecoveryElections#handleReport -> isDecidable", true)),
-    R8_LONGEST_LOG_WINS(Patch.redirectCall("controller.RecoveryElections#selectHighest -> max", "selectLongest")),
-    R8_UNPROVEN_MEMBER_DECIDES(Patch.overrideResult("controller.Credibility#isProven -> isProvenSince", true)),
+    R8_FIRST_REPORT_WINS(
+            Patch.overrideResult("controller.election.RecoveryElections#handleReport -> isDecidable", true)),
+    R8_LONGEST_LOG_WINS(
+            Patch.redirectCall("controller.election.RecoveryElections#selectHighest -> max", "selectLongest")),
+    R8_UNPROVEN_MEMBER_DECIDES(Patch.overrideResult("controller.election.Credibility#isProven -> isProvenSince", true)),
     R8_PROOF_FILE_IS_NOT_COMPARED(Patch.overrideResult("storage.wal.WalProof#<init> -> equals", true)),
     R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE(Patch.replaceCall(
-            "controller.Credibility#findFirstProvenIncarnation -> firstProvenIncarnation",
+            "controller.election.Credibility#findFirstProvenIncarnation -> firstProvenIncarnation",
             (code, _) -> code.pop().lconst_1())),
     /** Each of the two rules alone keeps an emptied disk from deciding an election. */
     R8_LOST_DISK_STAYS_CREDIBLE(
             "logEndOffset=0 lacks",
-            Patch.overrideResult("controller.Credibility#isCredible -> hasLossAfter", false),
-            Patch.overrideResult("controller.Credibility#isProven -> isProvenSince", true)),
+            Patch.overrideResult("controller.election.Credibility#isCredible -> hasLossAfter", false),
+            Patch.overrideResult("controller.election.Credibility#isProven -> isProvenSince", true)),
     R11_EXPIRY_WITHOUT_CONFIRMATION(
             "deleted the records below",
-            Patch.overrideResult("controller.TopicOperations#hasCurrentLimits -> hasLimitsOf", true)),
+            Patch.overrideResult("controller.admin.TopicOperations#hasCurrentLimits -> hasLimitsOf", true)),
     R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK(
             "deleted the records below",
             Patch.renameCall("controller.RetentionTimeSource#getTimeMs -> getMonotonicMs", "getWallClockMs"),
@@ -95,12 +98,12 @@ enum Mutation {
             Patch.overrideResult("raft.RollbackDetector#markOutbound -> isSupportProven", true),
             Patch.overrideResult("raft.RollbackDetector#createOpeningOperation -> isSupportProven", true)),
     R16_ISR_SURVIVES_A_ROLLBACK(Patch.replaceCall(
-            "controller.RollbackGuard#invalidateIfUnconfirmed -> invalidateIsr",
+            "controller.election.RollbackGuard#invalidateIfUnconfirmed -> invalidateIsr",
             (code, _) -> code.pop2().pop())),
     R16_REPLY_BEFORE_BROKERS_PERSIST(
-            Patch.overrideResult("controller.BarrierTracker#executeRequest -> needsBarrier", false)),
+            Patch.overrideResult("controller.recovery.BarrierTracker#executeRequest -> needsBarrier", false)),
     R16_PRODUCER_IDS_WITHOUT_GENERATION(Patch.replaceCall(
-            "controller.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
+            "controller.recovery.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
             (code, _) -> code.pop().lconst_0())),
     R14_DAMAGE_CUTS_LOG(
             Patch.overrideResult("storage.checkpoint.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
@@ -120,14 +123,15 @@ enum Mutation {
     DEDUPLICATION_IGNORES_UNCOMMITTED_BATCHES(Patch.redirectCall(
             "replication.leader.AppendQueue#checkSequence -> checkSequence", "checkCommittedSequence")),
     FORCED_ELECTION_REUSES_OFFSETS(
-            "reuses offset", Patch.redirectCall("controller.PartitionTransitions#beginEpoch -> addGap", "addNoGap")),
+            "reuses offset",
+            Patch.redirectCall("controller.election.PartitionTransitions#beginEpoch -> addGap", "addNoGap")),
     FORCED_LEADER_KEEPS_DIVERGED_TAIL(
             "reuses offset", Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false)),
     DIVERGED_POSITION_IS_NOT_WITHHELD(
             "AFTER_EPOCH_INCREASE",
             Patch.overrideResult("kafka.fetch.FetchCursor#withholdIfDiverged -> isDiverged", false)),
     UNREACHABLE_ISR_COUNTS_AS_FENCED(
-            Patch.overrideResult("controller.WriteFencing#requireLiveMembers -> noneMatch", false)),
+            Patch.overrideResult("controller.admin.WriteFencing#requireLiveMembers -> noneMatch", false)),
     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
             "no disk has", Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
     /** With the truncation to the lineage, a second forced election cannot restore the deleted records. */
@@ -135,10 +139,10 @@ enum Mutation {
             "below deletedOffset",
             Patch.overrideResult("replication.ReplicaSet#beginRole -> isRequiredToLead", false),
             Patch.replaceCall(
-                    "controller.PartitionTransitions#startEpoch -> getMinRecordOffset",
+                    "controller.election.PartitionTransitions#startEpoch -> getMinRecordOffset",
                     (code, _) -> code.pop().lconst_0())),
     CONTROLLER_WITHOUT_BROKERS_STAYS_ACTIVE(
-            "P5", Patch.overrideResult("controller.ReachabilityCheck#runTick -> isMissingBrokers", false)),
+            "P5", Patch.overrideResult("controller.quorum.ReachabilityCheck#runTick -> isMissingBrokers", false)),
     ADDED_REPLICA_PREVENTS_HANDOVER(
             "hands over",
             Patch.replaceCall(
@@ -156,7 +160,8 @@ enum Mutation {
             "joins every ISR",
             Patch.overrideResult("replication.leader.LeaderSession$Handshake#openSession -> isSuperseded", false)),
     SLOW_BROKER_IS_NOT_MARKED(
-            "leaves every ISR", Patch.overrideResult("controller.SlowBrokerPolicy#runRound -> justifiesMark", false)),
+            "leaves every ISR",
+            Patch.overrideResult("controller.health.SlowBrokerPolicy#runRound -> justifiesMark", false)),
     SLOW_BROKER_NEVER_REJOINS(
             "P5", Patch.overrideResult("replication.leader.InSyncSet#reviewMembers -> hasEnoughFastMembers", true)),
     CACHED_ABORTS_ARE_OMITTED(

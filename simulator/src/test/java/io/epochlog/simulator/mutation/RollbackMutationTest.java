@@ -24,14 +24,14 @@ final class RollbackMutationTest {
     enum RollbackMutation {
         ABANDONED_DISK_HALTS_CONTROLLERS(
                 "brokerThatWasDeclaredLostAfterARollbackDoesNotReturnWithLostEpochs",
-                Patch.overrideResult("controller.AbandonedDisks#isAbandoned -> anyMatch", false)),
+                Patch.overrideResult("controller.common.AbandonedDisks#isAbandoned -> anyMatch", false)),
         RECOVERY_ADOPTS_ABANDONED_IMAGE(
                 "abandonedDiskTakesNoPartInARecovery",
                 Patch.overrideResult(
                         "controller.protocol.RecoveryMessage$StoredImage#showsAsAbandoned -> anyMatch", false)),
         RECOVERY_FORGETS_ACCEPTANCES(
                 "abandonedDiskIsRefusedAfterTwoRecoveries",
-                Patch.overrideResult("controller.RecoverySnapshot#encodeSnapshot -> isEmpty", true)),
+                Patch.overrideResult("controller.recovery.RecoverySnapshot#encodeSnapshot -> isEmpty", true)),
         ACTIVATIONS_ARE_COMPARED_BY_NUMBER(
                 "abandonedDiskIsRefusedOnAConnectionThatPrecedesTheActivation",
                 Patch.overrideResult("metadata.ActivationStamp#lacksActivation -> equals", true)),
@@ -48,11 +48,12 @@ final class RollbackMutationTest {
                 Patch.replaceCall("raft.LocalVoter#handleStatus -> mergeProofVersions", (code, _) -> code.pop2())),
         PRODUCER_IDS_SKIP_ONLY_THE_MARGIN(
                 "producerIdsDifferBetweenRestoresOfOneSnapshot",
-                Patch.overrideResult("controller.RollbackGuard#selectNextProducerId -> isAwaitingBrokers", false)),
+                Patch.overrideResult(
+                        "controller.election.RollbackGuard#selectNextProducerId -> isAwaitingBrokers", false)),
         ELECTION_IGNORES_MOVED_MEMBERS(
                 "isrThatRestartsOnOtherHostsAtTheSameAddressesWaitsForADeclaration",
                 Patch.replaceCall(
-                        "controller.BrokerMembership#registerBroker -> findMovedIncarnation",
+                        "controller.membership.BrokerMembership#registerBroker -> findMovedIncarnation",
                         (code, _) -> code.pop2().pop2().lconst_0()));
 
         final String methodName;

@@ -5,7 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.DiskReport;

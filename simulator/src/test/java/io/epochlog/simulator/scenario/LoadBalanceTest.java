@@ -4,7 +4,7 @@ import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.SimulatedBroker;

@@ -7,7 +7,7 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.broker.BrokerNode;
-import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.simulator.NodeSettings;

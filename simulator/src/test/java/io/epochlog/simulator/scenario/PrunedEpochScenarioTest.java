@@ -2,7 +2,7 @@ package io.epochlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.controller.ControllerSettings;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataRecord;

@@ -1,0 +1,349 @@
+package io.epochlog.controller.admin;
+
+import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.controller.common.RequestException;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.election.LeaderElections;
+import io.epochlog.controller.election.PartitionTransitions;
+import io.epochlog.controller.placement.ReplicaPlacer;
+import io.epochlog.controller.placement.TopicValidation;
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.ClusterSettings;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Creates, changes and deletes topics. Confined to the state thread. A resend of each request is harmless. */
+public final class TopicOperations {
+    /** Bounds the time for which one request occupies the state thread. */
+    private static final int MAX_PARTITIONS_PER_REQUEST = 10_000;
+
+    private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
+
+    private final Function<ControllerState, ReplicaPlacer> placerFactory;
+    private final LeaderElections elections;
+    private final FirstOffsets firstOffsets;
+    private final ControllerSettings.StateLimits limits;
+
+    public TopicOperations(
+            ControllerSettings.StateLimits limits,
+            Function<ControllerState, ReplicaPlacer> placerFactory,
+            LeaderElections elections,
+            FirstOffsets firstOffsets) {
+        this.firstOffsets = firstOffsets;
+        this.limits = limits;
+        this.placerFactory = placerFactory;
+        this.elections = elections;
+    }
+
+    public ControllerReply createTopic(WriteBatch batch, ControllerRequest.CreateTopic request) {
+        TopicValidation.checkName(request.name());
+        MetadataImage image = batch.getImage();
+        Topic existing = image.findTopic(request.name());
+        if (existing != null && existing.id().equals(request.topicId())) {
+            return new ControllerReply.TopicCreated(
+                    existing.id(), existing.partitions().size(), getReplicationFactor(existing));
+        }
+        if (existing != null) {
+            throw new RequestException(
+                    ControllerError.TOPIC_ALREADY_EXISTS, "topic '" + request.name() + "' already exists");
+        }
+        if (image.isTopicDeleted(request.topicId()) || image.findTopic(request.topicId()) != null) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "topicId=" + request.topicId() + " has been used before, or has expired; repeat the request");
+        }
+        // The offsets topic is created on first use, and no group works without it.
+        boolean limited = !request.name().equals(Topic.OFFSETS_TOPIC_NAME);
+        if (limited) {
+            RequestException.requireWithinLimit("topicCount", image.getTopics().size() + 1, limits.maxTopicCount());
+        }
+        TopicConfig config =
+                TopicValidation.mergeSettings(request.name(), TopicConfig.DEFAULTS, request.settings(), List.of());
+        // The internal topic inherits nothing: retention would delete committed offsets.
+        ClusterSettings defaults =
+                request.name().equals(Topic.OFFSETS_TOPIC_NAME) ? ClusterSettings.DEFAULTS : image.getClusterSettings();
+        config = config.withDefaults(defaults);
+        TopicValidation.checkSettings(
+                request.name().equals(Topic.OFFSETS_TOPIC_NAME), config, image.getFeatureVersion());
+        List<List<Integer>> manual = request.assignments();
+        if (!manual.isEmpty() && (request.partitionCount() != -1 || request.replicationFactor() != -1)) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "with an explicit assignment, partitionCount and replicationFactor must be -1");
+        }
+        int partitionCount = request.partitionCount() != -1
+                ? request.partitionCount()
+                : manual.isEmpty() ? defaults.getPartitionCount() : manual.size();
+        int replicationFactor = request.replicationFactor() != -1
+                ? request.replicationFactor()
+                : manual.isEmpty()
+                        ? defaults.getReplicationFactor()
+                        : manual.getFirst().size();
+        if (replicationFactor > 0) {
+            replicationFactor = Math.max(replicationFactor, TopicValidation.MIN_REPLICATION_FACTOR);
+        }
+        TopicValidation.checkReplicationFactor(replicationFactor, config);
+        List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
+        TopicValidation.checkValueLengths(config, partitionCount);
+        if (limited) {
+            checkLimits(batch, assignments);
+        }
+        long firstOffset = FirstOffsets.selectFirstOffset(batch, request.name());
+        if (!request.validateOnly()) {
+            int firstEpoch = image.getFeatureVersion() >= FeatureVersion.V3
+                    ? batch.getState().getFirstEpoch()
+                    : 0;
+            batch.changeImage(new MetadataRecord.PutTopic(request.topicId(), request.name(), config, firstEpoch));
+            createPartitions(batch, request.topicId(), 0, firstOffset, assignments);
+        }
+        return new ControllerReply.TopicCreated(request.topicId(), partitionCount, replicationFactor);
+    }
+
+    public void addPartitions(WriteBatch batch, ControllerRequest.AddPartitions request) {
+        Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
+        int currentCount = topic.partitions().size();
+        if (currentCount == request.newCount() && request.currentCount() < currentCount) {
+            return;
+        }
+        if (topic.isInternal()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "adding partitions to " + topic.name() + " would separate groups from their offsets");
+        }
+        if (request.newCount() <= currentCount || request.newCount() > MAX_PARTITIONS_PER_TOPIC) {
+            throw new RequestException(
+                    ControllerError.INVALID_PARTITIONS,
+                    "partitionCount=" + request.newCount() + " must be above the current " + currentCount
+                            + " and at most " + MAX_PARTITIONS_PER_TOPIC);
+        }
+        List<List<Integer>> assignments = assignPartitions(
+                batch,
+                currentCount,
+                request.newCount() - currentCount,
+                getReplicationFactor(topic),
+                request.assignments());
+        checkLimits(batch, assignments);
+        if (!request.validateOnly()) {
+            long firstOffset = topic.partitions().getFirst().getGaps().getFirstOffset();
+            createPartitions(batch, topic.id(), currentCount, firstOffset, assignments);
+        }
+    }
+
+    public void alterSettings(WriteBatch batch, ControllerRequest.AlterTopicSettings request) {
+        Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
+        TopicConfig config =
+                TopicValidation.mergeSettings(topic.name(), topic.config(), request.settings(), request.resetKeys());
+        checkChange(batch, topic, config);
+        if (!request.validateOnly() && !config.equals(topic.config())) {
+            batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config));
+        }
+    }
+
+    public void alterClusterSettings(WriteBatch batch, ControllerRequest.AlterClusterSettings request) {
+        MetadataImage image = batch.getImage();
+        ClusterSettings settings = TopicValidation.parseSettings(
+                () -> image.getClusterSettings().mergeSettings(request.settings(), request.resetKeys()));
+        if (settings.equals(image.getClusterSettings())) {
+            return;
+        }
+        TopicValidation.checkFeatureVersion4("a cluster-wide default", image.getFeatureVersion());
+        for (Topic topic : image.getTopics()) {
+            if (!topic.isInternal()) {
+                checkChange(batch, topic, topic.config().withDefaults(settings));
+            }
+        }
+        batch.countInputs(image.getTopics().size());
+        if (!request.validateOnly()) {
+            batch.changeImage(new MetadataRecord.SetClusterSettings(settings));
+        }
+    }
+
+    private static void checkChange(WriteBatch batch, Topic topic, TopicConfig config) {
+        TopicValidation.checkValueLengths(config, topic.partitions().size());
+        if (config.isCompacted()) {
+            GroupProtections.checkReleased(topic, List.of());
+        }
+        TopicValidation.checkSettings(
+                topic.isInternal(), config, batch.getImage().getFeatureVersion());
+        if (config.getMinInSyncReplicas() > topic.config().getMinInSyncReplicas()) {
+            topic.partitions()
+                    .forEach(partition -> TopicValidation.checkReplicationFactor(
+                            partition.getFinalReplicas().size(), config));
+        }
+    }
+
+    /** R12: later topics begin above this one's epochs, so a client never takes a recreated topic's metadata for old. */
+    public void deleteTopic(WriteBatch batch, UUID topicId) {
+        if (batch.getImage().isTopicDeleted(topicId)) {
+            return;
+        }
+        Topic topic = RequestException.requireTopic(batch.getImage(), topicId);
+        if (topic.isInternal()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    topic.name() + " holds the committed offsets and cannot be deleted");
+        }
+        GroupProtections.checkReleased(topic, List.of());
+        firstOffsets.recordDeletion(batch, topic);
+        int highestEpoch = topic.partitions().stream()
+                .mapToInt(PartitionState::epoch)
+                .max()
+                .orElse(-1);
+        batch.addRecord(
+                new ControllerRecord.SetFirstEpoch(Math.max(batch.getState().getFirstEpoch(), highestEpoch + 1)));
+        batch.changeImage(new MetadataRecord.RemoveTopic(topicId));
+        batch.countInputs(topic.partitions().size());
+    }
+
+    /** The deletion is part of the metadata, so it holds for whichever replica leads later. */
+    public void deleteRecords(WriteBatch batch, ControllerRequest.DeleteRecords request) {
+        PartitionState partition = RequestException.requirePartition(batch.getImage(), request.partitionId());
+        if (request.epoch() != partition.epoch()) {
+            throw new RequestException(
+                    ControllerError.STALE_EPOCH,
+                    "epoch=" + request.epoch() + " is not the partition's epoch=" + partition.epoch());
+        }
+        if (request.offset() > partition.minLogStartOffset()) {
+            GroupProtections.checkReleased(
+                    RequestException.requireTopic(
+                            batch.getImage(), request.partitionId().topicId()),
+                    request.releasingGroupIds());
+            batch.putPartition(request.partitionId(), PartitionTransitions.deleteRecords(partition, request.offset()));
+        }
+    }
+
+    /** Ignores an expiry whose epoch, limits or protected groups are outdated. */
+    public void expireRecords(WriteBatch batch, ControllerRequest.Expiry expiry) {
+        batch.runAtomically(() -> {
+            if (hasCurrentLimits(batch, expiry)) {
+                deleteRecords(batch, expiry.deletion());
+            }
+            return new ControllerReply.Success();
+        });
+    }
+
+    private static boolean hasCurrentLimits(WriteBatch batch, ControllerRequest.Expiry expiry) {
+        Topic topic = RequestException.requireTopic(
+                batch.getImage(), expiry.deletion().partitionId().topicId());
+        return expiry.hasLimitsOf(topic.config());
+    }
+
+    private List<List<Integer>> assignPartitions(
+            WriteBatch batch, int firstIndex, int count, int replicationFactor, List<List<Integer>> manual) {
+        if (count < 1 || count > MAX_PARTITIONS_PER_REQUEST) {
+            throw new RequestException(
+                    ControllerError.INVALID_PARTITIONS,
+                    "partitionCount=" + count + " is outside 1 to " + MAX_PARTITIONS_PER_REQUEST
+                            + ", the limit for one request");
+        }
+
+        batch.countInputs(count);
+        if (manual.isEmpty()) {
+            return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
+        }
+        if (manual.size() != count) {
+            throw new RequestException(
+                    ControllerError.INVALID_REPLICA_ASSIGNMENT,
+                    "the assignment lists " + manual.size() + " partitions; expected " + count);
+        }
+        List<List<Integer>> assignments = extendAssignments(batch, firstIndex, manual);
+        for (List<Integer> replicas : assignments) {
+            TopicValidation.checkAssignment(batch.getState(), replicas);
+            if (replicas.size() != replicationFactor
+                    || LeaderElections.listLiveIncarnations(batch.getImage(), replicas)
+                                    .size()
+                            < 2) {
+                throw new RequestException(
+                        ControllerError.INVALID_REPLICA_ASSIGNMENT,
+                        "replicas=" + replicas + " must be " + replicationFactor
+                                + " brokers, at least two of them live");
+            }
+        }
+        return assignments;
+    }
+
+    /** Adds brokers to each assignment that has one or two replicas. */
+    private List<List<Integer>> extendAssignments(WriteBatch batch, int firstIndex, List<List<Integer>> manual) {
+        int minCount = TopicValidation.MIN_REPLICATION_FACTOR;
+        if (manual.stream().allMatch(replicas -> replicas.isEmpty() || replicas.size() >= minCount)) {
+            return manual;
+        }
+        Iterator<List<Integer>> placements = placerFactory
+                .apply(batch.getState())
+                .placePartitions(firstIndex, manual.size(), minCount)
+                .iterator();
+        List<List<Integer>> extended = new ArrayList<>();
+        for (List<Integer> replicas : manual) {
+            extended.add(Stream.concat(
+                            replicas.stream(),
+                            placements.next().stream().filter(brokerId -> !replicas.contains(brokerId)))
+                    .limit(Math.max(minCount, replicas.size()))
+                    .toList());
+        }
+        return extended;
+    }
+
+    /** R15: each replica takes heap on its broker.  */
+    private void checkLimits(WriteBatch batch, List<List<Integer>> assignments) {
+        RequestException.requireWithinLimit(
+                "clusterPartitionCount",
+                batch.getState().getPartitionCount() + assignments.size(),
+                limits.maxPartitionCount());
+        Map<Integer, Integer> addedCounts = new TreeMap<>();
+        assignments.forEach(replicas -> replicas.forEach(brokerId -> addedCounts.merge(brokerId, 1, Integer::sum)));
+        addedCounts.forEach((brokerId, addedCount) ->
+                TopicValidation.checkReplicaLimit(batch.getState(), brokerId, addedCount, limits));
+    }
+
+    /** R3: a new partition's ISR is its live replicas. */
+    private void createPartitions(
+            WriteBatch batch, UUID topicId, int firstIndex, long firstOffset, List<List<Integer>> assignments) {
+        List<OffsetGap> gaps = firstOffset == 0
+                ? List.of()
+                : List.of(OffsetGap.createInitialGap(batch.getState().getFirstEpoch(), firstOffset));
+        List<ControllerRecord> records = new ArrayList<>();
+        int index = firstIndex;
+        for (List<Integer> replicas : assignments) {
+            List<BrokerIncarnation> isr = LeaderElections.listLiveIncarnations(batch.getImage(), replicas);
+            BrokerIncarnation leader = elections.selectLeader(batch, replicas, isr);
+            records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
+                    new PartitionId(topicId, index++),
+                    new PartitionState(
+                            replicas,
+                            List.of(),
+                            leader,
+                            batch.getState().getFirstEpoch(),
+                            0,
+                            isr,
+                            null,
+                            -1,
+                            -1,
+                            0,
+                            gaps))));
+        }
+        batch.addRecords(records);
+    }
+
+    private static int getReplicationFactor(Topic topic) {
+        return topic.partitions().getFirst().getFinalReplicas().size();
+    }
+}

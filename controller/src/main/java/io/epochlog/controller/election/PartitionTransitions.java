@@ -1,0 +1,189 @@
+package io.epochlog.controller.election;
+
+import io.epochlog.controller.common.ElectionKind;
+import io.epochlog.controller.state.EpochLineage;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Every way in which a partition's state changes. Each increments the version. */
+public final class PartitionTransitions {
+    private PartitionTransitions() {}
+
+    /** R1: every election increments the epoch, also one that re-elects the leader or leaves none. */
+    static PartitionState changeLeader(
+            PartitionState state,
+            @Nullable BrokerIncarnation leader,
+            List<BrokerIncarnation> orderedIsr,
+            ElectionKind kind,
+            int featureVersion) {
+        return beginEpoch(state, Math.incrementExact(state.epoch()), leader, orderedIsr, kind, featureVersion);
+    }
+
+    public static PartitionState beginEpoch(
+            PartitionState state,
+            int epoch,
+            @Nullable BrokerIncarnation leader,
+            List<BrokerIncarnation> orderedIsr,
+            ElectionKind kind,
+            int featureVersion) {
+        return new PartitionState(
+                state.replicas(),
+                state.targetReplicas(),
+                leader,
+                epoch,
+                state.version() + 1,
+                orderedIsr,
+                state.lastStart(),
+                kind == ElectionKind.FORCED ? epoch : state.lastForcedEpoch(),
+                kind == ElectionKind.RECOVERY ? epoch : state.lastRecoveryEpoch(),
+                state.minLogStartOffset(),
+                kind == ElectionKind.FORCED && featureVersion >= FeatureVersion.V2
+                        ? addGap(state, epoch)
+                        : state.offsetGaps(),
+                state.originalReplicaCount());
+    }
+
+    /** Every record so far is less than the increment above the last epoch's start or above an earlier gap. */
+    public static long computeOffsetBound(PartitionState state) {
+        long lastStartOffset = state.lastStart() == null ? 0 : state.lastStart().startOffset();
+        return Math.addExact(
+                Math.max(lastStartOffset, state.getGaps().getMinRecordOffset()), OffsetGap.OFFSET_INCREMENT);
+    }
+
+    private static List<OffsetGap> addGap(PartitionState state, int epoch) {
+        long endOffset = computeOffsetBound(state);
+        return Stream.concat(
+                        state.offsetGaps().stream(),
+                        Stream.of(new OffsetGap(epoch, endOffset, endOffset, state.minLogStartOffset())))
+                .toList();
+    }
+
+    /** R1: every assignment change increments the epoch. */
+    public static PartitionState changeAssignment(
+            PartitionState state, List<Integer> replicas, List<Integer> targetReplicas) {
+        int epoch = Math.incrementExact(state.epoch());
+        // An election that has not started yet takes effect in the new epoch, which must carry its mark (R9).
+        int pendingEpoch = state.isEpochStarted() ? Integer.MIN_VALUE : state.epoch();
+        return new PartitionState(
+                replicas,
+                targetReplicas,
+                state.leader(),
+                epoch,
+                state.version() + 1,
+                state.isr(),
+                state.lastStart(),
+                state.lastForcedEpoch() == pendingEpoch ? epoch : state.lastForcedEpoch(),
+                state.lastRecoveryEpoch() == pendingEpoch ? epoch : state.lastRecoveryEpoch(),
+                state.minLogStartOffset(),
+                state.offsetGaps(),
+                targetReplicas.isEmpty() ? 0 : state.originalReplicaCount());
+    }
+
+    /** The assignment stays as it is, and so does the epoch. */
+    public static PartitionState changeTarget(PartitionState state, List<Integer> targetReplicas, int featureVersion) {
+        return changeReassignment(
+                state,
+                targetReplicas,
+                state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3
+                        ? state.replicas().size()
+                        : state.originalReplicaCount());
+    }
+
+    public static PartitionState changeReassignment(
+            PartitionState state, List<Integer> targetReplicas, int originalReplicaCount) {
+        return new PartitionState(
+                state.replicas(),
+                targetReplicas,
+                state.leader(),
+                state.epoch(),
+                state.version() + 1,
+                state.isr(),
+                state.lastStart(),
+                state.lastForcedEpoch(),
+                state.lastRecoveryEpoch(),
+                state.minLogStartOffset(),
+                state.offsetGaps(),
+                originalReplicaCount);
+    }
+
+    /** R3. {@code lineage} does not contain {@code start} yet. */
+    public static PartitionState startEpoch(
+            PartitionState state, List<BrokerIncarnation> isr, LineageEntry start, EpochLineage lineage) {
+        // Without a gap, a forced election can restart the log below the deleted offset, and its new records are not
+        // deleted.
+        long nextRecordOffset = Math.max(start.startOffset(), state.getGaps().getMinRecordOffset());
+        return changeIsr(
+                state,
+                isr,
+                start,
+                Math.min(state.minLogStartOffset(), nextRecordOffset),
+                locateGaps(state.offsetGaps(), start, lineage));
+    }
+
+    /** Until an epoch after a forced election has committed, successive leaders can begin its gap at different offsets. */
+    private static List<OffsetGap> locateGaps(List<OffsetGap> gaps, LineageEntry start, EpochLineage lineage) {
+        if (gaps.isEmpty() || gaps.getLast().isInitial()) {
+            return gaps;
+        }
+        List<LineageEntry> ancestry = lineage.listAncestry(start.parentEpoch(), Integer.MAX_VALUE);
+        return gaps.stream()
+                .map(gap -> Stream.concat(Stream.of(start), ancestry.stream())
+                        .filter(entry -> entry.parentEpoch() < gap.epoch() && gap.epoch() <= entry.epoch())
+                        .map(entry -> gap.withStartOffset(entry.startOffset()))
+                        .findFirst()
+                        .orElse(gap))
+                .toList();
+    }
+
+    public static PartitionState changeIsr(PartitionState state, List<BrokerIncarnation> isr) {
+        return changeIsr(state, isr, state.lastStart(), state.minLogStartOffset(), state.offsetGaps());
+    }
+
+    private static PartitionState changeIsr(
+            PartitionState state,
+            List<BrokerIncarnation> isr,
+            @Nullable LineageEntry lastStart,
+            long minLogStartOffset,
+            List<OffsetGap> offsetGaps) {
+        return new PartitionState(
+                state.replicas(),
+                state.targetReplicas(),
+                state.leader(),
+                state.epoch(),
+                state.version() + 1,
+                isr,
+                lastStart,
+                state.lastForcedEpoch(),
+                state.lastRecoveryEpoch(),
+                minLogStartOffset,
+                offsetGaps,
+                state.originalReplicaCount());
+    }
+
+    public static PartitionState deleteRecords(PartitionState state, long minLogStartOffset) {
+        return new PartitionState(
+                state.replicas(),
+                state.targetReplicas(),
+                state.leader(),
+                state.epoch(),
+                state.version() + 1,
+                state.isr(),
+                state.lastStart(),
+                state.lastForcedEpoch(),
+                state.lastRecoveryEpoch(),
+                minLogStartOffset,
+                state.offsetGaps(),
+                state.originalReplicaCount());
+    }
+
+    /** R5: the new version tells the leader that its proposal can never succeed. */
+    public static PartitionState rejectProposal(PartitionState state) {
+        return changeIsr(state, state.isr());
+    }
+}

@@ -1,0 +1,323 @@
+package io.epochlog.controller.health;
+
+import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.controller.state.BrokerEvidence;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.runtime.node.NodeRuntime;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the health of brokers during one activation. Confined to the state thread. No safety rule depends on its timeouts.
+ *
+ * <p>Time is measured on a clock that advances by at most two tick intervals per tick, so a controller that was paused
+ * or overloaded does not count its own absence as the silence of brokers.
+ */
+public final class FailureDetector {
+    private static final long MIN_RETURN_DELAY_AFTER_HAND_OVER_MS = 5_000;
+    private static final long NEVER_MS = Long.MIN_VALUE / 2;
+    private static final long FIRST_PROBE_RETRY_MS = 2;
+
+    private final NodeRuntime runtime;
+    private final ControllerSettings.FailureDetection settings;
+    private final Supplier<ControllerState> committedState;
+    private final ExitEvidence exits;
+    private final Runnable onChange;
+    private final Map<Integer, Health> healthByBroker = new HashMap<>();
+    private long lastTickMs;
+    private long observedMs;
+    private long graceEndMs;
+    private boolean closed;
+
+    /** {@code onChange} runs when {@link #findChange} has a result for some broker. */
+    public FailureDetector(
+            NodeRuntime runtime,
+            ControllerSettings.FailureDetection settings,
+            Supplier<ControllerState> committedState,
+            ExitEvidence exits,
+            Runnable onChange) {
+        this.runtime = runtime;
+        this.settings = settings;
+        this.committedState = committedState;
+        this.exits = exits;
+        this.onChange = onChange;
+        lastTickMs = runtime.loop().getMonotonicMs();
+        graceEndMs = settings.graceMs();
+    }
+
+    public long getObservedMs() {
+        return observedMs;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    public void runTick() {
+        long nowMs = runtime.loop().getMonotonicMs();
+        long elapsedMs = nowMs - lastTickMs;
+        lastTickMs = nowMs;
+        observedMs += Math.min(elapsedMs, 2 * settings.tickIntervalMs());
+        if (elapsedMs > settings.sessionTimeoutMs() / 2) {
+            extendGrace();
+        }
+        Collection<BrokerState> brokers = committedState.get().getImage().getBrokers();
+        int liveCount = 0;
+        int suspectCount = 0;
+        for (BrokerState broker : brokers) {
+            Health health = findHealth(broker);
+            if (health == null || health.ended) {
+                continue;
+            }
+            if (broker.live() && !health.stopping) {
+                liveCount++;
+                suspectCount += isFailing(health) ? 1 : 0;
+            }
+            long probeIntervalMs = settings.sessionTimeoutMs() / 4;
+            // A recovered registration has no process ID, so a running process would pass as its successor.
+            if (!health.probing
+                    && !Generations.isRecoveredIncarnation(health.incarnation)
+                    && observedMs - Math.max(health.lastHeardMs, health.lastProbeMs) > probeIntervalMs) {
+                probeBroker(broker, health, settings.tickIntervalMs());
+            }
+        }
+        if (suspectCount >= 2 && suspectCount * 4 > liveCount) {
+            extendGrace();
+        }
+        if (brokers.stream().anyMatch(broker -> findChange(broker) != null)) {
+            onChange.run();
+        }
+    }
+
+    /** The grace outlasts its cause, because brokers that were lost together return at slightly different times. */
+    private void extendGrace() {
+        graceEndMs = Math.max(graceEndMs, observedMs + settings.sessionTimeoutMs() / 2);
+    }
+
+    public void recordHeartbeat(BrokerState broker, WalPosition walPosition, long walStallMs, boolean diskFull) {
+        Health health = findHealth(broker);
+        if (health == null) {
+            return;
+        }
+        if (health.ended || isSilent(health)) {
+            health.healthySinceMs = Math.max(health.healthySinceMs, observedMs);
+        }
+        health.heartbeatCount++;
+        health.lastHeardMs = observedMs;
+        health.ended = false;
+        health.walStallMs = walStallMs;
+        health.diskFull = diskFull;
+        if (isStalling(health)) {
+            // The next write must have time to stall too before the disk counts as healthy.
+            health.healthySinceMs = observedMs + settings.walStallTimeoutMs() / 2;
+        }
+        if (health.walPosition == null || walPosition.compareTo(health.walPosition) > 0) {
+            health.walPosition = walPosition;
+        }
+    }
+
+    /** A closed connection alone proves nothing; a refused reconnect shows that the process is out of service. */
+    public void handleDisconnect(BrokerIncarnation identity) {
+        BrokerState broker = committedState.get().getImage().findBroker(identity.brokerId());
+        Health health =
+                broker != null && broker.live() && broker.identity().equals(identity) ? findHealth(broker) : null;
+        if (broker != null && health != null) {
+            probeBroker(broker, health, FIRST_PROBE_RETRY_MS);
+        }
+    }
+
+    /** Follows the exit report of the broker's registered process. */
+    public void handleExit(int brokerId) {
+        BrokerState broker = committedState.get().getImage().findBroker(brokerId);
+        if (broker != null) {
+            recordEnded(broker);
+            onChange.run();
+        }
+    }
+
+    public void recordEnded(BrokerState broker) {
+        Health health = findHealth(broker);
+        if (health != null) {
+            health.ended = true;
+        }
+    }
+
+    /** The incarnation has announced its stop, so its heartbeats no longer keep it live. */
+    public void recordStopping(BrokerIncarnation identity) {
+        BrokerState broker = committedState.get().getImage().findBroker(identity.brokerId());
+        Health health = broker != null && broker.identity().equals(identity) ? findHealth(broker) : null;
+        if (health != null) {
+            health.stopping = true;
+        }
+    }
+
+    /** A leader that reaches none of its followers is not given leadership again at once. */
+    public void recordHandOver(BrokerIncarnation identity) {
+        Health health = healthByBroker.get(identity.brokerId());
+        if (health != null) {
+            health.lastHandOverMs = observedMs;
+        }
+    }
+
+    /** Returns why {@code broker.live()} is to be inverted, or null if it is right. */
+    public @Nullable String findChange(BrokerState broker) {
+        Health health = findHealth(broker);
+        if (health == null) {
+            return null;
+        }
+        if (!broker.live()) {
+            return isHealthyFor(broker.identity().brokerId(), settings.revivalMs())
+                    ? "its heartbeats have resumed"
+                    : null;
+        }
+        long graceMs = observedMs < graceEndMs ? settings.graceMs() : 0;
+        if (health.stopping) {
+            return "it is stopping";
+        } else if (health.ended && !mayAnswerAsLeader(broker)) {
+            return "its process has ended";
+        } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
+            return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
+        } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs) {
+            return "it has been unable to append for " + health.walStallMs + " ms";
+        }
+        return null;
+    }
+
+    /** R10: a running broker answers Fetch by its last confirmation, even if a firewall refuses the controller's connections. */
+    public boolean mayAnswerAsLeader(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health != null
+                && broker.live()
+                && observedMs - health.lastHeardMs
+                        <= ControllerChannel.RECENT_CONFIRMATION_MS + settings.tickIntervalMs()
+                && !exits.hasEnded(committedState.get(), broker.identity());
+    }
+
+    public boolean isStopping(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health != null && health.stopping;
+    }
+
+    /** Returns whether the broker may be about to fail, so that another is a better leader. */
+    public boolean isSuspect(int brokerId) {
+        Health health = healthByBroker.get(brokerId);
+        return health != null
+                && (isFailing(health) || observedMs - health.lastHandOverMs < settings.sessionTimeoutMs());
+    }
+
+    /** A broker with a full disk stays live, because it serves reads and applies retention. */
+    public boolean isDiskFull(int brokerId) {
+        Health health = healthByBroker.get(brokerId);
+        return health != null && health.diskFull;
+    }
+
+    public boolean isHealthyFor(int brokerId, long durationMs) {
+        Health health = healthByBroker.get(brokerId);
+        return health != null
+                && !isFailing(health)
+                && health.lastHeardMs - Math.max(health.healthySinceMs, health.lastHandOverMs) >= durationMs;
+    }
+
+    /**
+     * Returns whether the broker's successor may not have removed it from the ISR yet. Returning leadership to a broker that
+     * is cut off from its followers would then make the two alternate, and nothing would commit.
+     */
+    public boolean hasJustHandedOver(int brokerId) {
+        Health health = healthByBroker.get(brokerId);
+        return health != null && observedMs - health.lastHandOverMs < MIN_RETURN_DELAY_AFTER_HAND_OVER_MS;
+    }
+
+    /** Returns whether the registered process may still run, so that another must not replace it yet. */
+    public boolean mayBeRunning(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health == null || (!health.ended && (broker.live() || !isSilent(health))) || mayAnswerAsLeader(broker);
+    }
+
+    public boolean isHeardAfter(BrokerState broker, long timeMs) {
+        Health health = findHealth(broker);
+        return health != null && health.lastHeardMs > timeMs;
+    }
+
+    /** Returns the highest position in the heartbeats of the broker's incarnation, or null. */
+    public @Nullable WalPosition findWalPosition(BrokerState broker) {
+        Health health = findHealth(broker);
+        return health == null ? null : health.walPosition;
+    }
+
+    private boolean isFailing(Health health) {
+        return health.ended || health.stopping || isSilent(health) || isStalling(health);
+    }
+
+    private boolean isSilent(Health health) {
+        return observedMs - health.lastHeardMs > settings.sessionTimeoutMs() / 2;
+    }
+
+    private boolean isStalling(Health health) {
+        return health.walStallMs > settings.walStallTimeoutMs() / 2;
+    }
+
+    /** A process that is being killed can still accept a connection and then reset it, hence the quick retries. */
+    private void probeBroker(BrokerState broker, Health health, long retryDelayMs) {
+        long heartbeatCount = health.heartbeatCount;
+        BrokerEvidence.Registration registration =
+                committedState.get().getEvidence(broker.identity().brokerId()).registration();
+        if (closed || registration.incarnation() != health.incarnation) {
+            return;
+        }
+        health.probing = true;
+        ProcessProbe.startProbe(runtime, broker, registration.processId(), settings.sessionTimeoutMs(), result -> {
+            health.probing = false;
+            health.lastProbeMs = observedMs;
+            if (closed || health.heartbeatCount != heartbeatCount) {
+                return;
+            }
+            if (result == ProcessProbe.Result.ENDED) {
+                health.ended = true;
+                onChange.run();
+            } else if (result == ProcessProbe.Result.UNKNOWN && retryDelayMs < settings.tickIntervalMs()) {
+                runtime.loop().scheduleMs(retryDelayMs, () -> probeBroker(broker, health, 2 * retryDelayMs));
+            }
+        });
+    }
+
+    /** Returns null if a registration that is being committed has replaced {@code broker}. */
+    private @Nullable Health findHealth(BrokerState broker) {
+        long incarnation = broker.identity().incarnation();
+        Health health = healthByBroker.get(broker.identity().brokerId());
+        if (health == null || health.incarnation < incarnation) {
+            health = new Health(incarnation, broker.live() ? observedMs : NEVER_MS, observedMs);
+            healthByBroker.put(broker.identity().brokerId(), health);
+        }
+        return health.incarnation == incarnation ? health : null;
+    }
+
+    /** What is known of one incarnation. Times are on the observed clock. */
+    private static final class Health {
+        private final long incarnation;
+        private long lastHeardMs;
+        private long healthySinceMs;
+        private long lastProbeMs = NEVER_MS;
+        private long lastHandOverMs = NEVER_MS;
+        private long heartbeatCount;
+        private long walStallMs;
+        private @Nullable WalPosition walPosition;
+        private boolean diskFull;
+        private boolean probing;
+        private boolean ended;
+        private boolean stopping;
+
+        Health(long incarnation, long lastHeardMs, long healthySinceMs) {
+            this.incarnation = incarnation;
+            this.lastHeardMs = lastHeardMs;
+            this.healthySinceMs = healthySinceMs;
+        }
+    }
+}

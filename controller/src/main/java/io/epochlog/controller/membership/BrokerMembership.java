@@ -1,0 +1,232 @@
+package io.epochlog.controller.membership;
+
+import io.epochlog.controller.admin.WriteFencing;
+import io.epochlog.controller.balance.Reassignments;
+import io.epochlog.controller.common.AbandonedDisks;
+import io.epochlog.controller.common.ControllerMetrics;
+import io.epochlog.controller.common.RequestException;
+import io.epochlog.controller.common.WriteBatch;
+import io.epochlog.controller.election.Credibility;
+import io.epochlog.controller.election.LeaderElections;
+import io.epochlog.controller.election.RollbackGuard;
+import io.epochlog.controller.health.ExitEvidence;
+import io.epochlog.controller.health.FailureDetector;
+import io.epochlog.controller.protocol.BrokerMessage;
+import io.epochlog.controller.state.BrokerEvidence;
+import io.epochlog.controller.state.ControllerRecord;
+import io.epochlog.controller.state.ControllerState;
+import io.epochlog.controller.state.IncarnationRange;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.DiskReport;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operations that change the state of brokers, each with the elections that follow. Confined to the state thread. */
+public final class BrokerMembership {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerMembership.class);
+
+    private final FailureDetector detector;
+    private final ExitEvidence exits;
+    private final LeaderElections elections;
+    private final Reassignments reassignments;
+    private final ControllerMetrics metrics;
+
+    public BrokerMembership(
+            ControllerMetrics metrics,
+            FailureDetector detector,
+            ExitEvidence exits,
+            LeaderElections elections,
+            Reassignments reassignments) {
+        this.metrics = metrics;
+        this.reassignments = reassignments;
+        this.detector = detector;
+        this.exits = exits;
+        this.elections = elections;
+    }
+
+    /** R2: a new incarnation, which is in no ISR and leads nothing that the old one led. */
+    public void registerBroker(WriteBatch batch, int brokerId, BrokerMessage.Register message) {
+        RollbackGuard.invalidateIfUnconfirmed(batch, elections, brokerId);
+        ControllerState state = batch.getState();
+        DiskReport report = message.report();
+        BrokerState previous = batch.getImage().findBroker(brokerId);
+        BrokerEvidence evidence = state.findEvidence(brokerId);
+        if (previous != null) {
+            recordWalPosition(batch, previous);
+        }
+        WalPosition knownPosition = state.getWalPosition(brokerId);
+        // R16: a broker that the recovered image lacks also gets an incarnation of the current generation.
+        // After a rollback, its disk can have a later one than the metadata.
+        long lastIncarnation = Math.max(
+                Math.max(
+                        state.getLastIncarnation(brokerId), report.walPosition().incarnation()),
+                Generations.getRecoveredIncarnation(batch.getImage().getGeneration()));
+        BrokerIncarnation identity = new BrokerIncarnation(brokerId, lastIncarnation + 1);
+        BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);
+        IncarnationRange endedRange = exits.assessRegistration(state, identity, message);
+        long movedIncarnation = ExitEvidence.findMovedIncarnation(state, identity, message, endedRange);
+        boolean decommissioning = evidence != null && evidence.decommissioning();
+        boolean sameProcess =
+                evidence != null && evidence.registration().processId().equals(message.processId());
+        boolean draining = decommissioning || (sameProcess && previous != null && previous.draining());
+
+        batch.addRecord(new ControllerRecord.PutEvidence(
+                brokerId,
+                new BrokerEvidence(
+                        new BrokerEvidence.Registration(
+                                identity.incarnation(),
+                                message.processId(),
+                                message.sequence(),
+                                report.directoryId(),
+                                Credibility.findFirstProvenIncarnation(evidence, identity, report),
+                                message.hostId()),
+                        losses,
+                        false,
+                        decommissioning,
+                        null,
+                        movedIncarnation)));
+        AbandonedDisks.recordAcceptance(batch, brokerId);
+        exits.recordRange(batch, brokerId, endedRange);
+        batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
+        batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));
+        elections.reconcileBroker(batch, brokerId);
+
+        boolean diskLost = evidence != null && losses.diskIncarnation() == identity.incarnation();
+        batch.addCommitCallback(() -> {
+            LOG.info(
+                    "Registered broker {} with {} and damagedPartitionCount={}",
+                    identity,
+                    message.profile(),
+                    report.damagedPartitions().size());
+            if (diskLost) {
+                metrics.diskLosses.increment();
+                LOG.warn(
+                        "The disk of broker {} is empty, damaged or old: directoryId={} at {}, expected {} or later",
+                        identity,
+                        report.directoryId(),
+                        report.walPosition(),
+                        knownPosition);
+            }
+        });
+    }
+
+    /**
+     * Applies the failure detector's verdicts, all before their elections, so that none picks a broker that failed too.
+     * Takes no further broker once those taken hold {@code replicaLimit} replicas, and then returns true: the loss of a
+     * rack must not occupy the state thread for so long that the controller is deposed.
+     */
+    public boolean updateLiveness(WriteBatch batch, int replicaLimit) {
+        List<Integer> changedIds = new ArrayList<>();
+        int replicaCount = 0;
+        for (BrokerState broker : batch.getImage().getBrokers()) {
+            String reason = detector.findChange(broker);
+            if (reason == null) {
+                continue;
+            }
+            int brokerId = broker.identity().brokerId();
+            changedIds.add(brokerId);
+            replicaCount += batch.getState()
+                    .getPartitionIndex()
+                    .getLoad(brokerId)
+                    .partitions()
+                    .size();
+            recordWalPosition(batch, broker);
+            exits.replicateEvidence(batch, brokerId);
+            batch.changeImage(new MetadataRecord.PutBroker(broker.withLive(!broker.live())));
+            BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
+            if (evidence.declaredLost()) {
+                batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDeclaredLost(false)));
+            }
+            Metrics.Counter counter = !broker.live()
+                    ? metrics.brokerRevivals
+                    : detector.isStopping(broker) ? metrics.brokerStops : metrics.brokerFailures;
+            batch.addCommitCallback(() -> {
+                counter.increment();
+                LOG.info("Broker {} {}: {}", broker.identity(), broker.live() ? "is down" : "is live again", reason);
+            });
+            if (replicaCount >= replicaLimit) {
+                break;
+            }
+        }
+        for (int brokerId : changedIds) {
+            elections.reconcileBroker(batch, brokerId);
+            if (batch.getBroker(brokerId).live()) {
+                batch.getState()
+                        .getPartitionIndex()
+                        .getLoad(brokerId)
+                        .partitions()
+                        .forEach(partitionId -> reassignments.reviewReassignment(batch, partitionId));
+            }
+        }
+        return replicaCount >= replicaLimit;
+    }
+
+    /** Records WAL positions (R8), and removes decommissioned brokers that have stopped. */
+    public void runMaintenance(WriteBatch batch) {
+        for (BrokerState broker : batch.getImage().getBrokers()) {
+            int brokerId = broker.identity().brokerId();
+            exits.replicateEvidence(batch, brokerId);
+            BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
+            recordWalPosition(batch, broker);
+            if (evidence.decommissioning()
+                    && !broker.live()
+                    && !WriteFencing.isAwaitingBroker(batch.getState(), brokerId)
+                    && batch.getState()
+                            .getPartitionIndex()
+                            .getLoad(brokerId)
+                            .partitions()
+                            .isEmpty()) {
+                batch.changeImage(new MetadataRecord.RemoveBroker(brokerId));
+                batch.addRecord(new ControllerRecord.PutEvidence(brokerId, evidence.withDecommissioning(false)));
+            }
+        }
+    }
+
+    /** R8: the incarnation counts as having reported an empty disk, until it or a successor is live. */
+    public void declareLost(WriteBatch batch, BrokerIncarnation identity) {
+        BrokerState broker = RequestException.requireBroker(batch.getImage(), identity.brokerId());
+        if (!broker.identity().equals(identity)) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "the latest incarnation is " + broker.identity() + ", not " + identity);
+        }
+        if (broker.live()) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST, "broker " + identity + " is live and cannot be declared lost");
+        }
+        batch.addRecord(new ControllerRecord.PutEvidence(
+                identity.brokerId(),
+                batch.getState().getEvidence(identity.brokerId()).withDeclaredLost(true)));
+        AbandonedDisks.recordAcceptance(batch, identity.brokerId());
+        batch.addCommitCallback(() -> LOG.warn("Broker {} was declared lost", identity));
+    }
+
+    /** Ending the draining of a broker also ends its decommissioning; reassignments in progress continue. */
+    public void setDraining(WriteBatch batch, int brokerId, boolean draining) {
+        BrokerState broker = RequestException.requireBroker(batch.getImage(), brokerId);
+        if (!draining) {
+            setDecommissioning(batch, brokerId, false);
+        }
+        batch.changeImage(new MetadataRecord.PutBroker(broker.withDraining(draining)));
+    }
+
+    public void setDecommissioning(WriteBatch batch, int brokerId, boolean decommissioning) {
+        batch.addRecord(new ControllerRecord.PutEvidence(
+                brokerId, batch.getState().getEvidence(brokerId).withDecommissioning(decommissioning)));
+    }
+
+    private void recordWalPosition(WriteBatch batch, BrokerState broker) {
+        WalPosition position = detector.findWalPosition(broker);
+        if (position != null) {
+            Credibility.recordWalPosition(batch, broker.identity().brokerId(), position);
+        }
+    }
+}
