@@ -1,7 +1,7 @@
 package io.epochlog.broker;
 
 import io.epochlog.controller.client.ControllerClientSettings;
-import io.epochlog.groups.GroupSettings;
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.replication.api.ReplicationSettings;

@@ -1,5 +1,12 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.common.MemberMemory;
+import io.epochlog.groups.group.ClassicOwnership;
+import io.epochlog.groups.group.GroupMachine;
+import io.epochlog.groups.kafka.EmbeddedProtocol;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.ShardRouter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,9 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.common.Responses;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;

@@ -1,5 +1,11 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.TopicFilter;
+import io.epochlog.groups.group.ConsumerHeartbeat;
+import io.epochlog.groups.kafka.KafkaShardFactory;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;

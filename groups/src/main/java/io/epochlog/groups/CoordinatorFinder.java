@@ -1,5 +1,7 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupClient;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;

@@ -1,8 +1,12 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;

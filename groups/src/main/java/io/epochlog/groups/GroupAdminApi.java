@@ -1,8 +1,15 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupClient;
+import io.epochlog.groups.common.Responses;
+import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.OffsetsPartition;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

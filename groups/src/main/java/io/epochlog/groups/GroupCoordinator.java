@@ -1,5 +1,14 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupClient;
+import io.epochlog.groups.api.GroupService;
+import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.api.TopicFilter;
+import io.epochlog.groups.api.TransactionService;
+import io.epochlog.groups.partition.GroupThread;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.ShardRouter;
+import io.epochlog.groups.transaction.MarkerSender;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionReply;

@@ -1,8 +1,14 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupClient;
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.log.OffsetRecords;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.OffsetGaps;
 import java.util.ArrayList;
 import java.util.Comparator;

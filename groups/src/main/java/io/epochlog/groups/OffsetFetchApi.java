@@ -1,7 +1,13 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.common.Responses;
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;

@@ -1,6 +1,12 @@
 package io.epochlog.groups;
 
 import com.google.re2j.Pattern;
+import io.epochlog.groups.common.RegexMatcher;
+import io.epochlog.groups.common.Responses;
+import io.epochlog.groups.partition.OffsetsPartition;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.ProducerRegistration;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.metadata.PartitionId;

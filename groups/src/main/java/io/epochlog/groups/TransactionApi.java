@@ -1,5 +1,8 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.TransactionService;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.groups.transaction.TransactionCoordinator;
 import io.epochlog.metadata.PartitionId;

@@ -1,6 +1,11 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.TransactionService;
 import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.partition.OffsetsPartition;
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.Shard;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.PendingOffsets;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.transaction.ProducerIdentity;

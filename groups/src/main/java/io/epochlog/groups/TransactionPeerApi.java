@@ -1,5 +1,7 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;

@@ -25,35 +25,35 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.utils.Utils;
 
 /** A member of the classic group {@code billing} that a test drives step by step. */
-final class ClassicMember {
-    static final String GROUP_ID = "billing";
+public final class ClassicMember {
+    public static final String GROUP_ID = "billing";
 
-    String groupId = GROUP_ID;
-    String memberId = "";
-    String instanceId;
-    byte[] subscriptionOverride;
-    byte[] subscriptionUserData = {};
-    byte[] assignmentUserData = {};
-    int generationId;
-    int sessionTimeoutMs = 45_000;
-    List<String> topicNames = List.of("events");
+    public String groupId = GROUP_ID;
+    public String memberId = "";
+    public String instanceId;
+    public byte[] subscriptionOverride;
+    public byte[] subscriptionUserData = {};
+    public byte[] assignmentUserData = {};
+    public int generationId;
+    public int sessionTimeoutMs = 45_000;
+    public List<String> topicNames = List.of("events");
 
-    List<String> protocolNames = List.of("range");
-    String syncProtocolName = "range";
-    List<TopicPartition> ownedPartitions = List.of();
+    public List<String> protocolNames = List.of("range");
+    public String syncProtocolName = "range";
+    public List<TopicPartition> ownedPartitions = List.of();
     /** As the leader, maps a member ID to its partitions of {@code events}. */
-    Function<String, List<Integer>> assignor;
+    public Function<String, List<Integer>> assignor;
 
     private final CoordinatorFixture fixture;
     private final int version;
 
     /** Each API uses {@code version}, or its latest one if that is lower. */
-    ClassicMember(CoordinatorFixture fixture, int version) {
+    public ClassicMember(CoordinatorFixture fixture, int version) {
         this.fixture = fixture;
         this.version = version;
     }
 
-    CompletableFuture<JoinGroupResponseData> sendJoin() {
+    public CompletableFuture<JoinGroupResponseData> sendJoin() {
         JoinGroupRequestData request = new JoinGroupRequestData()
                 .setGroupId(groupId)
                 .setMemberId(memberId)
@@ -77,7 +77,7 @@ final class ClassicMember {
     }
 
     /** As the leader, assigns one partition of {@code events} to each member of {@code join}. */
-    CompletableFuture<SyncGroupResponseData> sendSync(JoinGroupResponseData join) {
+    public CompletableFuture<SyncGroupResponseData> sendSync(JoinGroupResponseData join) {
         SyncGroupRequestData request = new SyncGroupRequestData()
                 .setGroupId(groupId)
                 .setMemberId(memberId)
@@ -101,14 +101,14 @@ final class ClassicMember {
         return fixture.send(request, Math.min(version, ApiKeys.SYNC_GROUP.latestVersion()));
     }
 
-    CompletableFuture<List<TopicPartition>> joinAndSync() {
+    public CompletableFuture<List<TopicPartition>> joinAndSync() {
         return sendJoin()
                 .thenCompose(this::sendSync)
                 .thenApply(response -> ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
                         .partitions());
     }
 
-    Errors sendHeartbeat() {
+    public Errors sendHeartbeat() {
         HeartbeatRequestData request = new HeartbeatRequestData()
                 .setGroupId(groupId)
                 .setMemberId(memberId)
@@ -119,7 +119,7 @@ final class ClassicMember {
                         .errorCode());
     }
 
-    Errors leaveGroup() {
+    public Errors leaveGroup() {
         short leaveVersion = (short) Math.min(version, ApiKeys.LEAVE_GROUP.latestVersion());
         LeaveGroupRequest request = new LeaveGroupRequest.Builder(
                         groupId, List.of(new MemberIdentity().setMemberId(memberId)))

@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.api.GroupSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

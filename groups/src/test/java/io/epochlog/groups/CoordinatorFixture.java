@@ -2,6 +2,10 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.api.GroupClient;
+import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.api.TopicFilter;
+import io.epochlog.groups.api.TransactionService;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
@@ -57,18 +61,18 @@ import org.apache.kafka.common.security.auth.SecurityProtocol;
  * A coordinator of one offsets partition in a simulation, with a fake controller. Requests and responses pass through the
  * wire codec, which rejects fields that their version lacks.
  */
-final class CoordinatorFixture {
-    static final GroupSettings SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 1_000_000, 4 << 20);
-    static final GroupSettings SMALL_LOG_SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 200, 1_000);
+public final class CoordinatorFixture {
+    public static final GroupSettings SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 1_000_000, 4 << 20);
+    public static final GroupSettings SMALL_LOG_SETTINGS = GroupSettings.DEFAULTS.withOffsetsLog(1, 200, 1_000);
     private static final BrokerIncarnation BROKER = new BrokerIncarnation(1, 1);
     private static final PartitionState PARTITION = createPartition(BROKER);
 
-    final Simulation simulation;
-    final SimulatedNode node;
-    final InMemoryLog log;
-    final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
-    final Map<PartitionId, Long> highWatermarks = new HashMap<>();
-    InMemoryLeader leader;
+    public final Simulation simulation;
+    public final SimulatedNode node;
+    public final InMemoryLog log;
+    public final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
+    public final Map<PartitionId, Long> highWatermarks = new HashMap<>();
+    public InMemoryLeader leader;
     boolean controllerAvailable = true;
     boolean clientMergesListings = true;
     boolean clientAwaitsResponse;
@@ -99,26 +103,26 @@ final class CoordinatorFixture {
     }
 
     /** Returns a fixture whose offsets topic exists. */
-    static CoordinatorFixture startCoordinator(long seed, GroupSettings settings) {
+    public static CoordinatorFixture startCoordinator(long seed, GroupSettings settings) {
         CoordinatorFixture fixture = new CoordinatorFixture(seed, settings);
         fixture.call(new FindCoordinatorRequestData().setKey("group"), 3);
         return fixture;
     }
 
-    Uuid createTopic(String name, int partitionCount) {
+    public Uuid createTopic(String name, int partitionCount) {
         UUID topicId = new UUID(
                 simulation.getRandom().nextLong(), simulation.getRandom().nextLong());
         applyRecords(describeTopic(topicId, name, partitionCount));
         return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 
-    void deleteTopic(String name) {
+    public void deleteTopic(String name) {
         applyRecords(
                 List.of(new MetadataRecord.RemoveTopic(image.findTopic(name).id())));
     }
 
     /** Deletes a topic as a controller does from feature version 4. */
-    void deleteTopicAndRecordName(String name, long endOffset) {
+    public void deleteTopicAndRecordName(String name, long endOffset) {
         applyRecords(List.of(
                 new MetadataRecord.SetFeatureVersion(FeatureVersion.V4),
                 new MetadataRecord.PutDeletedName(name, endOffset, image.getIndex() + 1),
@@ -126,7 +130,7 @@ final class CoordinatorFixture {
     }
 
     /** Creates a topic as a controller does after a deletion. Before release 0.4.0, {@code firstOffset} was 0. */
-    void createSuccessor(String name, int partitionCount, int firstEpoch, long firstOffset, TopicConfig config) {
+    public void createSuccessor(String name, int partitionCount, int firstEpoch, long firstOffset, TopicConfig config) {
         UUID topicId = new UUID(5, image.getIndex());
         List<OffsetGap> gaps =
                 firstOffset == 0 ? List.of() : List.of(OffsetGap.createInitialGap(firstEpoch, firstOffset));
@@ -155,14 +159,14 @@ final class CoordinatorFixture {
         return records;
     }
 
-    void applyRecords(List<MetadataRecord> records) {
+    public void applyRecords(List<MetadataRecord> records) {
         MetadataImage previousImage = image;
         image = image.applyRecords(image.getIndex() + 1, records);
         metadataListener.accept(new MetadataUpdate(previousImage, image, records));
     }
 
     /** Starts a new leadership whose high watermark is as stale as it can be. */
-    void electLeader() {
+    public void electLeader() {
         log.highWatermark = log.startOffset;
         leader = new InMemoryLeader(
                 runtime.loop(),
@@ -171,7 +175,7 @@ final class CoordinatorFixture {
         leadershipListener.accept(leader.adapter);
     }
 
-    void failOver() {
+    public void failOver() {
         leader.endLeadership();
         electLeader();
     }
@@ -200,7 +204,7 @@ final class CoordinatorFixture {
     }
 
     /** Replaces the process. No request may be pending. */
-    void restartBroker() {
+    public void restartBroker() {
         node.kill();
         startBroker();
         electLeader();
@@ -210,11 +214,11 @@ final class CoordinatorFixture {
         applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V2)));
     }
 
-    List<ListedGroup> listGroups() {
+    public List<ListedGroup> listGroups() {
         return this.<ListGroupsResponseData>call(new ListGroupsRequestData(), 5).groups();
     }
 
-    static ConsumerGroupHeartbeatRequestData createJoin(String groupId, String memberId) {
+    public static ConsumerGroupHeartbeatRequestData createJoin(String groupId, String memberId) {
         return new ConsumerGroupHeartbeatRequestData()
                 .setGroupId(groupId)
                 .setMemberId(memberId)
@@ -223,20 +227,20 @@ final class CoordinatorFixture {
                 .setTopicPartitions(List.of());
     }
 
-    ConsumerGroupHeartbeatResponseData callHeartbeat(ConsumerGroupHeartbeatRequestData request) {
+    public ConsumerGroupHeartbeatResponseData callHeartbeat(ConsumerGroupHeartbeatRequestData request) {
         return call(request, 1);
     }
 
-    Errors getHeartbeatError(ConsumerGroupHeartbeatRequestData request) {
+    public Errors getHeartbeatError(ConsumerGroupHeartbeatRequestData request) {
         return Errors.forCode(callHeartbeat(request).errorCode());
     }
 
-    long getCount(String metricName) {
+    public long getCount(String metricName) {
         return node.getMetrics().getCount(metricName);
     }
 
     @SuppressWarnings("unchecked")
-    <T extends ApiMessage> void send(ApiMessage request, int requestVersion, Consumer<T> callback) {
+    public <T extends ApiMessage> void send(ApiMessage request, int requestVersion, Consumer<T> callback) {
         ApiKeys api = ApiKeys.forId(request.apiKey());
         short version = (short) requestVersion;
         RequestContext context = createContext(api, version);
@@ -259,11 +263,11 @@ final class CoordinatorFixture {
         return response;
     }
 
-    <T extends ApiMessage> T call(ApiMessage request, int version) {
+    public <T extends ApiMessage> T call(ApiMessage request, int version) {
         return awaitResponse(this.<T>send(request, version));
     }
 
-    ApiMessage callTransactionApi(ApiMessage request, int version) {
+    public ApiMessage callTransactionApi(ApiMessage request, int version) {
         TransactionConnection connection = new TransactionConnection(
                 createContext(ApiKeys.forId(request.apiKey()), (short) version), new CompletableFuture<>());
         runtime.loop()
@@ -273,7 +277,7 @@ final class CoordinatorFixture {
         return awaitResponse(connection.response());
     }
 
-    <T> T awaitResponse(CompletableFuture<T> response) {
+    public <T> T awaitResponse(CompletableFuture<T> response) {
         simulation.runUntil(response::isDone, 60_000);
         return response.join();
     }

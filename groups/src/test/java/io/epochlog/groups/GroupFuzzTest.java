@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.kafka.KafkaShardFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -14,16 +14,16 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One leadership of an {@link InMemoryLog}, with controls for its commits and failures. */
-final class InMemoryLeader {
+public final class InMemoryLeader {
     private static final int COMMIT_DELAY_MS = 3;
 
-    final PartitionLeader adapter = PartialFakes.adaptTo(PartitionLeader.class, this);
+    public final PartitionLeader adapter = PartialFakes.adaptTo(PartitionLeader.class, this);
     boolean commitsSuspended;
     boolean confirmed = true;
     boolean unreadableLogReported;
 
     /** Returns the status with which the next append fails, or null. */
-    Supplier<AppendResult.Status> appendFault = () -> null;
+    public Supplier<AppendResult.Status> appendFault = () -> null;
 
     private final EventLoop loop;
     private final PartitionId partitionId;
@@ -49,7 +49,7 @@ final class InMemoryLeader {
         }
     }
 
-    void endLeadership() {
+    public void endLeadership() {
         ended = true;
         setServing(false);
     }

@@ -12,15 +12,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The replicated log of the offsets partition, which outlives its leaders. Each batch has one offset. */
-final class InMemoryLog {
+public final class InMemoryLog {
     private final Simulation simulation;
     private final NavigableMap<Long, ByteBuffer> batches = new TreeMap<>();
-    long startOffset;
-    long endOffset;
+    public long startOffset;
+    public long endOffset;
     long highWatermark;
     long committedOffset;
-    int largestBatchBytes;
-    int contentHash;
+    public int largestBatchBytes;
+    public int contentHash;
     boolean readsFail;
 
     InMemoryLog(Simulation simulation) {
@@ -35,17 +35,17 @@ final class InMemoryLog {
         return endOffset++;
     }
 
-    void dropUncommittedBatches() {
+    public void dropUncommittedBatches() {
         batches.tailMap(committedOffset, true).clear();
         endOffset = committedOffset;
     }
 
     /** Keeps the batches, so that a test can load from an earlier start, as a follower that missed this call would. */
-    void advanceStart(long offset) {
+    public void advanceStart(long offset) {
         startOffset = Math.max(startOffset, offset);
     }
 
-    void discardBatchesBelowStart() {
+    public void discardBatchesBelowStart() {
         batches.headMap(startOffset, false).clear();
     }
 

@@ -2,6 +2,9 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.kafka.EmbeddedProtocol;
+import io.epochlog.groups.log.OffsetsLogFormat;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Collections;

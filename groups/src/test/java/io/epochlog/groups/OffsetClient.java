@@ -22,10 +22,10 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /** Commits and fetches the offsets of one group and topic, without being a member. */
-record OffsetClient(CoordinatorFixture fixture, String groupId, String topicName, Uuid topicId) {
+public record OffsetClient(CoordinatorFixture fixture, String groupId, String topicName, Uuid topicId) {
     static final int LEADER_EPOCH = 7;
 
-    OffsetCommitRequestData createCommit(long offset, int... partitionIndexes) {
+    public OffsetCommitRequestData createCommit(long offset, int... partitionIndexes) {
         return new OffsetCommitRequestData()
                 .setGroupId(groupId)
                 .setTopics(List.of(new OffsetCommitRequestTopic()
@@ -39,18 +39,18 @@ record OffsetClient(CoordinatorFixture fixture, String groupId, String topicName
                                 .toList())));
     }
 
-    CompletableFuture<Errors> sendCommit(OffsetCommitRequestData request, int version) {
+    public CompletableFuture<Errors> sendCommit(OffsetCommitRequestData request, int version) {
         return fixture.<OffsetCommitResponseData>send(request, version)
                 .thenApply(response -> Errors.forCode(
                         response.topics().getFirst().partitions().getFirst().errorCode()));
     }
 
-    Errors commitOffset(long offset, int... partitionIndexes) {
+    public Errors commitOffset(long offset, int... partitionIndexes) {
         return fixture.awaitResponse(sendCommit(createCommit(offset, partitionIndexes), 9));
     }
 
     /** Commits partition 0. */
-    Errors commitOffsetWithEpoch(long offset, int leaderEpoch) {
+    public Errors commitOffsetWithEpoch(long offset, int leaderEpoch) {
         OffsetCommitRequestData request = createCommit(offset, 0);
         request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
         return fixture.awaitResponse(sendCommit(request, 7));
@@ -73,11 +73,11 @@ record OffsetClient(CoordinatorFixture fixture, String groupId, String topicName
                 .thenApply(response -> new OffsetFetchResponse(response, (short) version).group(groupId));
     }
 
-    OffsetFetchResponseGroup fetchGroup(int version, int... partitionIndexes) {
+    public OffsetFetchResponseGroup fetchGroup(int version, int... partitionIndexes) {
         return fixture.awaitResponse(sendFetch(version, partitionIndexes));
     }
 
-    List<Long> fetchOffsets(int... partitionIndexes) {
+    public List<Long> fetchOffsets(int... partitionIndexes) {
         OffsetFetchResponseGroup group = fetchGroup(9, partitionIndexes);
         assertThat(Errors.forCode(group.errorCode())).isEqualTo(Errors.NONE);
         return group.topics().stream()

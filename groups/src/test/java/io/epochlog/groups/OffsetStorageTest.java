@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.offsets.CommittedOffset;
 import java.util.HashMap;
 import java.util.List;

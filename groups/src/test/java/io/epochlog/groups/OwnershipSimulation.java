@@ -15,26 +15,26 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** One group of {@link SimulatedConsumer}s, its topics and its network. Checks who owns each partition. */
-final class OwnershipSimulation {
+public final class OwnershipSimulation {
     static final String GROUP_ID = "billing";
     /** Exceeds two KIP-848 session timeouts, for a crashed member and for the successor that waited for its instance ID. */
     private static final long CONVERGENCE_TIME_MS = 120_000;
 
-    final CoordinatorFixture fixture;
-    final RandomGenerator random;
+    public final CoordinatorFixture fixture;
+    public final RandomGenerator random;
     final List<SimulatedConsumer> consumers = new ArrayList<>();
     final Map<String, Uuid> topicIds = new TreeMap<>();
     final Map<Uuid, String> topicNames = new TreeMap<>();
     final Map<String, Integer> partitionCounts = new TreeMap<>();
-    double messageLossProbability;
+    public double messageLossProbability;
 
-    OwnershipSimulation(long seed) {
+    public OwnershipSimulation(long seed) {
         fixture = CoordinatorFixture.startCoordinator(seed, CoordinatorFixture.SETTINGS);
         random = fixture.simulation.getRandom();
     }
 
     /** Creates the topic if it does not exist. */
-    void addPartitions(String topicName, int addedCount) {
+    public void addPartitions(String topicName, int addedCount) {
         int count = partitionCounts.merge(topicName, addedCount, Integer::sum);
         if (count == addedCount) {
             topicIds.put(topicName, fixture.createTopic(topicName, count));
@@ -53,13 +53,13 @@ final class OwnershipSimulation {
                 .toList();
     }
 
-    <T extends SimulatedConsumer> T startConsumer(T consumer) {
+    public <T extends SimulatedConsumer> T startConsumer(T consumer) {
         consumers.add(consumer);
         consumer.runPollLoop();
         return consumer;
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         fixture.simulation.runForMs(durationMs);
     }
 
@@ -81,7 +81,7 @@ final class OwnershipSimulation {
                 .doesNotHaveDuplicates();
     }
 
-    void assertExactlyOneOwnerAfterConvergence() {
+    public void assertExactlyOneOwnerAfterConvergence() {
         runForMs(CONVERGENCE_TIME_MS);
         assertThat(consumers.stream()
                         .flatMap(consumer -> consumer.ownedPartitions.stream()

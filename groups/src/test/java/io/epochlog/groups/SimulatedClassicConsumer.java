@@ -26,11 +26,11 @@ import org.apache.kafka.common.utils.Utils;
  * Behaves like the Java client: it heartbeats in the background until its generation is refused, rejoins only when the
  * application polls, and watches partition counts only as the leader.
  */
-final class SimulatedClassicConsumer extends SimulatedConsumer {
+public final class SimulatedClassicConsumer extends SimulatedConsumer {
     private static final int NO_GENERATION = -1;
 
-    int joinVersion = 9;
-    boolean cooperative;
+    public int joinVersion = 9;
+    public boolean cooperative;
 
     private int generationId = NO_GENERATION;
     private long rejoinTimeMs;
@@ -39,7 +39,7 @@ final class SimulatedClassicConsumer extends SimulatedConsumer {
     /** Null unless this member is the leader. */
     private Map<String, Integer> assignedPartitionCounts;
 
-    SimulatedClassicConsumer(OwnershipSimulation group, String instanceId, List<String> subscription) {
+    public SimulatedClassicConsumer(OwnershipSimulation group, String instanceId, List<String> subscription) {
         super(group, instanceId, subscription);
     }
 

@@ -7,17 +7,17 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** A consumer process of either protocol, whose application can be slow to poll and to run its rebalance callbacks. */
-abstract class SimulatedConsumer {
+public abstract class SimulatedConsumer {
     private static final long POLL_INTERVAL_MS = 50;
 
     final OwnershipSimulation group;
     final String instanceId;
     /** Topic names, or one regular expression that ends with an asterisk. */
-    List<String> subscription;
+    public List<String> subscription;
 
-    LongSupplier processingDelayMs = () -> 0;
+    public LongSupplier processingDelayMs = () -> 0;
     String memberId = "";
-    List<TopicPartition> ownedPartitions = List.of();
+    public List<TopicPartition> ownedPartitions = List.of();
     /** Omits the owned partitions whose topic was no longer subscribed when they were assigned. */
     List<TopicPartition> fetchedPartitions = List.of();
 
@@ -42,7 +42,7 @@ abstract class SimulatedConsumer {
         scheduleMs(POLL_INTERVAL_MS, this::runPollLoop);
     }
 
-    final void stopProcess(boolean sendsLeave) {
+    public final void stopProcess(boolean sendsLeave) {
         stopped = true;
         group.consumers.remove(this);
         if (sendsLeave) {

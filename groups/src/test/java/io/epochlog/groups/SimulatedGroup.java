@@ -19,9 +19,9 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Members that follow the KIP-848 client protocol. Fails the test if a partition has two owners or a member is fenced. */
-final class SimulatedGroup {
-    final List<Member> members = new ArrayList<>();
-    long assignmentChangeCount;
+public final class SimulatedGroup {
+    public final List<Member> members = new ArrayList<>();
+    public long assignmentChangeCount;
     long commitCount;
 
     private final CoordinatorFixture fixture;
@@ -29,26 +29,26 @@ final class SimulatedGroup {
     private final Map<Partition, Member> owners = new HashMap<>();
     private int createdMemberCount;
 
-    record Partition(Uuid topicId, int index) {}
+    public record Partition(Uuid topicId, int index) {}
 
-    SimulatedGroup(CoordinatorFixture fixture, String groupId) {
+    public SimulatedGroup(CoordinatorFixture fixture, String groupId) {
         this.fixture = fixture;
         this.groupId = groupId;
     }
 
-    Member addMember(List<String> topicNames) {
+    public Member addMember(List<String> topicNames) {
         return addMember(request -> request.setSubscribedTopicNames(topicNames));
     }
 
     /** {@code subscription} completes the member's first request. */
-    Member addMember(Consumer<ConsumerGroupHeartbeatRequestData> subscription) {
+    public Member addMember(Consumer<ConsumerGroupHeartbeatRequestData> subscription) {
         Member member = new Member("member-" + createdMemberCount++, subscription);
         members.add(member);
         member.sendHeartbeat();
         return member;
     }
 
-    boolean isBalanced(int partitionCount) {
+    public boolean isBalanced(int partitionCount) {
         int minimumCount = partitionCount / members.size();
         return owners.size() == partitionCount
                 && members.stream()
@@ -57,7 +57,7 @@ final class SimulatedGroup {
     }
 
     /** Returns the virtual time that it took, in milliseconds. */
-    long awaitBalance(int partitionCount, long timeoutMs) {
+    public long awaitBalance(int partitionCount, long timeoutMs) {
         long startMs = fixture.simulation.getNowMs();
         while (!isBalanced(partitionCount)) {
             assertThat(fixture.simulation.getNowMs() - startMs)
@@ -72,9 +72,9 @@ final class SimulatedGroup {
         assertThat(owners.put(partition, member)).as("other owner").isNull();
     }
 
-    final class Member {
+    public final class Member {
         final String memberId;
-        List<Partition> partitions = List.of();
+        public List<Partition> partitions = List.of();
         private List<TopicPartitions> assignment = List.of();
         private final Consumer<ConsumerGroupHeartbeatRequestData> subscription;
         private int epoch;
@@ -88,13 +88,13 @@ final class SimulatedGroup {
         }
 
         /** Stops without telling the coordinator. */
-        void crash() {
+        public void crash() {
             stopped = true;
             partitions.forEach(owners::remove);
             members.remove(this);
         }
 
-        void leaveGroup(int leaveEpoch) {
+        public void leaveGroup(int leaveEpoch) {
             crash();
             ConsumerGroupHeartbeatRequestData request = createRequest().setMemberEpoch(leaveEpoch);
             subscription.accept(request);

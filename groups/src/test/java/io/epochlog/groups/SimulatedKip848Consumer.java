@@ -13,7 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
  * Behaves like the Java client: it heartbeats during callbacks, reports only the assignment that it last reconciled, and
  * sends the fields that have changed, or all of them after a failure.
  */
-final class SimulatedKip848Consumer extends SimulatedConsumer {
+public final class SimulatedKip848Consumer extends SimulatedConsumer {
     private static final Assignment NO_ASSIGNMENT = new Assignment(0, List.of());
 
     private int epoch;
@@ -28,7 +28,7 @@ final class SimulatedKip848Consumer extends SimulatedConsumer {
 
     private record Assignment(int version, List<TopicPartition> partitions) {}
 
-    SimulatedKip848Consumer(OwnershipSimulation group, String instanceId, List<String> subscription) {
+    public SimulatedKip848Consumer(OwnershipSimulation group, String instanceId, List<String> subscription) {
         super(group, instanceId, subscription);
         memberId = "member-" + group.random.nextInt(Integer.MAX_VALUE);
     }

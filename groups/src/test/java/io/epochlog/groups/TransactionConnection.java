@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.TransactionService;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.apache.kafka.common.protocol.ApiMessage;

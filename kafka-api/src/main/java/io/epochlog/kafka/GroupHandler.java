@@ -1,6 +1,6 @@
 package io.epochlog.kafka;
 
-import io.epochlog.groups.GroupService;
+import io.epochlog.groups.api.GroupService;
 import io.epochlog.kafka.audit.AuditedDecoder;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.metadata.OmittedBrokers;

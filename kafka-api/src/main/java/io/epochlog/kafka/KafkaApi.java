@@ -1,7 +1,7 @@
 package io.epochlog.kafka;
 
-import io.epochlog.groups.GroupService;
-import io.epochlog.groups.TransactionService;
+import io.epochlog.groups.api.GroupService;
+import io.epochlog.groups.api.TransactionService;
 import io.epochlog.kafka.admin.AlterConfigsHandler;
 import io.epochlog.kafka.admin.CreatePartitionsHandler;
 import io.epochlog.kafka.admin.DeleteRecordsHandler;

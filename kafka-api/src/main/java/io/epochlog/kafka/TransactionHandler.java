@@ -1,6 +1,6 @@
 package io.epochlog.kafka;
 
-import io.epochlog.groups.TransactionService;
+import io.epochlog.groups.api.TransactionService;
 import io.epochlog.kafka.produce.InitProducerIdHandler;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;

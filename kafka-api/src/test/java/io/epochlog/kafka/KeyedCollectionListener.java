@@ -1,6 +1,6 @@
 package io.epochlog.kafka;
 
-import io.epochlog.groups.KeyedCollectionInstaller;
+import io.epochlog.groups.kafka.KeyedCollectionInstaller;
 import org.junit.platform.launcher.LauncherSessionListener;
 
 /** Runs this module's tests on the collections that a node uses. Test discovery could already load Kafka's own. */

@@ -6,7 +6,7 @@ import io.epochlog.controller.ControllerNode;
 import io.epochlog.controller.ControllerWarmUp;
 import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.controller.common.ControllerSettings;
-import io.epochlog.groups.GroupSettings;
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;

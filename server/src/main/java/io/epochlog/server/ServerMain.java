@@ -1,6 +1,6 @@
 package io.epochlog.server;
 
-import io.epochlog.groups.KeyedCollectionInstaller;
+import io.epochlog.groups.kafka.KeyedCollectionInstaller;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;

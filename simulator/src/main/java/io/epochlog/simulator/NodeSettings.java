@@ -3,7 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.controller.common.ControllerSettings;
-import io.epochlog.groups.GroupSettings;
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.raft.common.RaftSettings;

@@ -1,5 +1,6 @@
 package io.epochlog.groups.transaction;
 
+import io.epochlog.groups.common.TransactionMetrics;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;

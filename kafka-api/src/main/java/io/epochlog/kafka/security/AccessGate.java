@@ -1,6 +1,6 @@
 package io.epochlog.kafka.security;
 
-import io.epochlog.groups.TopicFilter;
+import io.epochlog.groups.api.TopicFilter;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;

@@ -1,6 +1,6 @@
 package io.epochlog.kafka.security;
 
-import io.epochlog.groups.TopicFilter;
+import io.epochlog.groups.api.TopicFilter;
 import io.epochlog.metadata.SecurityImage;
 import io.epochlog.metadata.security.Acl;
 import java.util.List;

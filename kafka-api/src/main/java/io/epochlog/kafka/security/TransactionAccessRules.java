@@ -1,6 +1,6 @@
 package io.epochlog.kafka.security;
 
-import io.epochlog.groups.TransactionService;
+import io.epochlog.groups.api.TransactionService;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;

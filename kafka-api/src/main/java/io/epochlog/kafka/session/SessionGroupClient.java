@@ -1,6 +1,6 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.groups.GroupClient;
+import io.epochlog.groups.api.GroupClient;
 import io.epochlog.runtime.EventLoop;
 import java.util.function.Consumer;
 

@@ -5,7 +5,7 @@ import static io.epochlog.server.config.ValueType.createRange;
 
 import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.controller.common.ControllerSettings;
-import io.epochlog.groups.GroupSettings;
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.api.ReplicationSettings;

@@ -1,0 +1,18 @@
+package io.epochlog.groups.api;
+
+import java.util.function.Consumer;
+
+/** What the sender's connection knows of one group request. Confined to the state thread. */
+public interface GroupClient {
+    /** Returns a monotonic time at which the client had not abandoned the request. */
+    long getConfirmationNanos();
+
+    /** Reports, possibly inside the call, whether {@link #getConfirmationNanos} has advanced to a lower bound of the request's arrival. */
+    void confirmRequest(Consumer<Boolean> callback);
+
+    /** Returns whether the client reports a group once if several brokers list it. */
+    boolean mergesListings();
+
+    /** Like {@link #mergesListings}, but false if applications take the broker that lists a group for its coordinator. */
+    boolean acceptsClusterListing();
+}

@@ -1,0 +1,37 @@
+package io.epochlog.groups.api;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.RequestContext;
+
+/** The consumer group APIs of one broker. Called on the state thread, where callbacks also run. */
+public interface GroupService {
+    /** The APIs that {@link #handleRequest} serves, in every stable version of the codec. */
+    List<ApiKeys> API_KEYS = List.of(
+            ApiKeys.FIND_COORDINATOR,
+            ApiKeys.JOIN_GROUP,
+            ApiKeys.SYNC_GROUP,
+            ApiKeys.HEARTBEAT,
+            ApiKeys.LEAVE_GROUP,
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+            ApiKeys.OFFSET_COMMIT,
+            ApiKeys.OFFSET_FETCH,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.LIST_GROUPS,
+            ApiKeys.DESCRIBE_GROUPS,
+            ApiKeys.CONSUMER_GROUP_DESCRIBE,
+            ApiKeys.DELETE_GROUPS);
+
+    /**
+     * Handles a decoded request, whose buffers the service may keep. The callback runs exactly once, with response data
+     * that is valid for the request's version. {@code filter} restricts what the client's regular expression matches.
+     */
+    void handleRequest(
+            RequestContext context,
+            ApiMessage request,
+            TopicFilter filter,
+            GroupClient client,
+            Consumer<ApiMessage> callback);
+}

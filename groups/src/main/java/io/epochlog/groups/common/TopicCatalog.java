@@ -1,0 +1,212 @@
+package io.epochlog.groups.common;
+
+import io.epochlog.metadata.DeletedNames;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** The names, IDs and partition counts of the topics in one metadata image, as Kafka's state machine reads them. Immutable. */
+public final class TopicCatalog implements CoordinatorMetadataImage {
+    private final MetadataImage image;
+    private final Map<String, TopicMetadata> topicsByName = new LinkedHashMap<>();
+    private final Map<Uuid, TopicMetadata> topicsById = new LinkedHashMap<>();
+
+    private record TopicEntry(String name, Uuid id, int partitionCount) implements TopicMetadata {
+        /** The built-in assignors ignore racks. Kafka sorts the result in place. */
+        @Override
+        public List<String> partitionRacks(int partitionIndex) {
+            return Collections.emptyList();
+        }
+    }
+
+    /** The step from {@code image} to a later catalog. Changed topics include the created ones. */
+    public record Delta(
+            List<Uuid> createdTopicIds, List<Uuid> changedTopicIds, Set<Uuid> deletedTopicIds, TopicCatalog image)
+            implements CoordinatorMetadataDelta {
+        public boolean isEmpty() {
+            return changedTopicIds.isEmpty() && deletedTopicIds.isEmpty();
+        }
+    }
+
+    /** Leaves out internal topics, so that no regular expression matches them. */
+    public TopicCatalog(MetadataImage image) {
+        this.image = image;
+        for (Topic topic : image.getTopics()) {
+            if (!topic.isInternal()) {
+                Uuid topicId =
+                        new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
+                TopicEntry entry =
+                        new TopicEntry(topic.name(), topicId, topic.partitions().size());
+                topicsByName.put(topic.name(), entry);
+                topicsById.put(topicId, entry);
+            }
+        }
+    }
+
+    public Delta computeDelta(TopicCatalog next) {
+        Delta delta = new Delta(new ArrayList<>(), new ArrayList<>(), new LinkedHashSet<>(topicsById.keySet()), this);
+        next.topicsById.forEach((topicId, topic) -> {
+            if (!delta.deletedTopicIds().remove(topicId)) {
+                delta.createdTopicIds().add(topicId);
+            }
+            if (!topic.equals(topicsById.get(topicId))) {
+                delta.changedTopicIds().add(topicId);
+            }
+        });
+        return delta;
+    }
+
+    /** Finds a topic of a request, which names it by {@code topicId}, or by {@code name} if the ID is zero. */
+    public @Nullable TopicMetadata findTopic(Uuid topicId, String name) {
+        return topicId.equals(Uuid.ZERO_UUID) ? topicsByName.get(name) : topicsById.get(topicId);
+    }
+
+    /** Returns 0 for an unknown topic. */
+    public int getPartitionCount(String topicName) {
+        return topicMetadata(topicName).map(TopicMetadata::partitionCount).orElse(0);
+    }
+
+    /** Returns the {@link Topic#firstEpoch} of a topic of this catalog. */
+    public int getFirstEpoch(TopicMetadata topic) {
+        return Objects.requireNonNull(image.findTopic(toUuid(topic.id()))).firstEpoch();
+    }
+
+    /** Returns -1 if the partition is unknown or has had no forced election. */
+    public int getLastForcedEpoch(PartitionId partitionId) {
+        PartitionState state = image.findPartition(partitionId);
+        return state == null ? -1 : state.lastForcedEpoch();
+    }
+
+    /** Also finds internal topics. */
+    public @Nullable String findTopicName(UUID topicId) {
+        Topic topic = image.findTopic(topicId);
+        return topic == null ? null : topic.name();
+    }
+
+    public boolean isProtectedBy(String topicName, String groupId) {
+        Topic topic = image.findTopic(topicName);
+        return topic != null && topic.config().protectedGroupIds().contains(groupId);
+    }
+
+    public int getFeatureVersion() {
+        return image.getFeatureVersion();
+    }
+
+    /** Returns the most offsets partitions that a replica of offsets partition {@code partitionIndex} can come to lead. */
+    public int countColocatedOffsetsPartitions(int partitionIndex) {
+        List<PartitionState> partitions = Objects.requireNonNull(image.findTopic(Topic.OFFSETS_TOPIC_NAME))
+                .partitions();
+        return partitions.get(partitionIndex).replicas().stream()
+                .mapToInt(brokerId -> (int) partitions.stream()
+                        .filter(state -> state.replicas().contains(brokerId))
+                        .count())
+                .max()
+                .orElse(1);
+    }
+
+    public boolean isTopicDeleted(Uuid topicId) {
+        return image.isTopicDeleted(toUuid(topicId));
+    }
+
+    /** Returns the first replica of the partition's final assignment, or -1 for an unknown partition. */
+    public int findPreferredLeader(Uuid topicId, int partitionIndex) {
+        PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
+        return state == null ? -1 : state.getFinalReplicas().getFirst();
+    }
+
+    /** Returns the offset below which a partition of this catalog has no records. */
+    public long getStartOffset(Uuid topicId, int partitionIndex) {
+        PartitionState state =
+                Objects.requireNonNull(image.findPartition(new PartitionId(toUuid(topicId), partitionIndex)));
+        return Math.max(state.minLogStartOffset(), state.getGaps().getFirstOffset());
+    }
+
+    /**
+     * R12: returns the offset at which a group with {@code storedOffset} resumes. A position in a deleted topic follows the log
+     * start, since {@code auto.offset.reset=latest} would skip the remaining records if it were out of range.
+     */
+    public long resolveOffset(Uuid topicId, int partitionIndex, long storedOffset) {
+        PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
+        return state != null && state.getGaps().isPredecessorPosition(storedOffset)
+                ? getStartOffset(topicId, partitionIndex)
+                : storedOffset;
+    }
+
+    public DeletedNames getDeletedNames() {
+        return image.getDeletedNames();
+    }
+
+    /** Returns whether topics may have been deleted below feature version 4, which recorded no names. */
+    public boolean mayHaveUnrecordedDeletions() {
+        return getFeatureVersion() < FeatureVersion.V4
+                || getDeletedNames().minFirstOffset() >= DeletedNames.UNRECORDED_NAME_OFFSET;
+    }
+
+    /** Returns whether a release before 0.4.0 may have created {@code topic} at offset 0 after deleting one of its name. */
+    public boolean mayReuseOffsets(TopicMetadata topic) {
+        return mayHaveUnrecordedDeletions() && getGaps(topic.name(), 0).getFirstOffset() == 0;
+    }
+
+    public OffsetGaps getGaps(String topicName, int partitionIndex) {
+        Topic topic = image.findTopic(topicName);
+        PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));
+        return state == null ? OffsetGaps.NONE : state.getGaps();
+    }
+
+    public static UUID toUuid(Uuid topicId) {
+        return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
+    }
+
+    @Override
+    public Set<Uuid> topicIds() {
+        return topicsById.keySet();
+    }
+
+    @Override
+    public Set<String> topicNames() {
+        return topicsByName.keySet();
+    }
+
+    @Override
+    public Optional<TopicMetadata> topicMetadata(String topicName) {
+        return Optional.ofNullable(topicsByName.get(topicName));
+    }
+
+    @Override
+    public Optional<TopicMetadata> topicMetadata(Uuid topicId) {
+        return Optional.ofNullable(topicsById.get(topicId));
+    }
+
+    @Override
+    public CoordinatorMetadataDelta emptyDelta() {
+        return new Delta(List.of(), List.of(), Set.of(), this);
+    }
+
+    @Override
+    public long version() {
+        return image.getIndex();
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return topicsById.isEmpty();
+    }
+}

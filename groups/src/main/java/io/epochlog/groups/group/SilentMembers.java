@@ -1,0 +1,102 @@
+package io.epochlog.groups.group;
+
+import io.epochlog.groups.kafka.ShardScheduler;
+import io.epochlog.groups.log.LiveRecords;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentKey;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+
+/**
+ * The KIP-848 members that have sent nothing since their group was loaded. The duration of that silence is logged in a tagged
+ * field of the member's assignment, so that a further failover continues its session timeout. Confined to the group thread.
+ */
+final class SilentMembers {
+    /** Kafka numbers its tags from 0. */
+    private static final int TAG = 10_000;
+
+    private static final int LOG_INTERVAL_MS = 10_000;
+    /** The time that every member has to find a new coordinator. Earlier releases do not remove the field. */
+    private static final int MIN_TIMEOUT_MS = 15_000;
+    /** Each of Kafka's keys has a hyphen. */
+    private static final String TIMER_KEY = "silence";
+
+    private final GroupMachine machine;
+    private final GroupHost host;
+    private final ShardScheduler scheduler;
+    private final Map<String, LiveRecords.Entry> entriesByMemberId = new LinkedHashMap<>();
+
+    SilentMembers(GroupMachine machine, GroupHost host, ShardScheduler scheduler) {
+        this.machine = machine;
+        this.host = host;
+        this.scheduler = scheduler;
+    }
+
+    /** Call after Kafka has started the session timeouts of the loaded members. */
+    void resumeTimeouts(int sessionTimeoutMs) {
+        for (LiveRecords.Entry entry : host.getLiveRecords().listEntries(machine.getGroupId())) {
+            if (entry.getRecord().key() instanceof ConsumerGroupCurrentMemberAssignmentKey key
+                    && isKip848Member(key.memberId())) {
+                entriesByMemberId.put(key.memberId(), entry);
+                scheduler.restartTimer(
+                        GroupMetadataManager.groupSessionTimeoutKey(key.groupId(), key.memberId()),
+                        Math.max(sessionTimeoutMs - readSilenceMs(entry), Math.min(sessionTimeoutMs, MIN_TIMEOUT_MS)));
+            }
+        }
+        scheduleLogging();
+    }
+
+    void recordHeartbeat(String memberId) {
+        LiveRecords.Entry entry = entriesByMemberId.remove(memberId);
+        if (entry != null && removeField(entry)) {
+            host.getWriter().rewriteEntry(entry);
+        }
+    }
+
+    private boolean isKip848Member(String memberId) {
+        ConsumerGroupMember member = machine.findConsumerMember(memberId);
+        return member != null && !member.useClassicProtocol();
+    }
+
+    private void scheduleLogging() {
+        if (!entriesByMemberId.isEmpty()) {
+            scheduler.schedule(TIMER_KEY, LOG_INTERVAL_MS, TimeUnit.MILLISECONDS, false, () -> {
+                entriesByMemberId.values().removeIf(LiveRecords.Entry::isSuperseded);
+                entriesByMemberId.values().forEach(this::logSilence);
+                scheduleLogging();
+                return new CoordinatorResult<>(List.of());
+            });
+        }
+    }
+
+    private void logSilence(LiveRecords.Entry entry) {
+        int silenceMs = readSilenceMs(entry) + LOG_INTERVAL_MS;
+        removeField(entry);
+        getFields(entry)
+                .add(new RawTaggedField(
+                        TAG,
+                        ByteBuffer.allocate(Integer.BYTES).putInt(silenceMs).array()));
+        host.getWriter().rewriteEntry(entry);
+    }
+
+    private static int readSilenceMs(LiveRecords.Entry entry) {
+        return getFields(entry).stream()
+                .filter(field -> field.tag() == TAG)
+                .mapToInt(field -> ByteBuffer.wrap(field.data()).getInt())
+                .sum();
+    }
+
+    private static boolean removeField(LiveRecords.Entry entry) {
+        return getFields(entry).removeIf(field -> field.tag() == TAG);
+    }
+
+    private static List<RawTaggedField> getFields(LiveRecords.Entry entry) {
+        return entry.getRecord().value().message().unknownTaggedFields();
+    }
+}

@@ -1,0 +1,127 @@
+package io.epochlog.groups.log;
+
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.OffsetStore;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Limits the groups and offsets of one offsets partition to its share of {@code group.offsets.max.bytes}. The shares of all
+ * replicas on a broker add up to at most that setting, so they fit whichever of them it comes to lead. New groups are
+ * refused first, then further partitions of existing groups, and last larger values. A commit that needs no further memory
+ * is always accepted. Confined to the group thread.
+ */
+public final class OffsetMemory {
+    /** Every record repeats the group ID, so a long one would multiply the size of a request. */
+    static final int MAX_GROUP_ID_BYTES = 512;
+
+    private static final int NEW_GROUP_PERCENT = 75;
+    private static final int NEW_PARTITION_PERCENT = 90;
+
+    /** Transactional IDs stay until they need to be removed, so they must not be able to displace groups. */
+    private static final int REGISTRATION_PERCENT = 30;
+
+    private static final int DELETION_MARKER_PERCENT = 10;
+
+    /** The records of a group without members, with the longest ID and protocol type. */
+    private static final int GROUP_RECORD_BYTES = 2_500;
+
+    private final OffsetsLogContext context;
+    private final int partitionIndex;
+    private final LiveRecords liveRecords;
+    private final OffsetStore offsets;
+    private final ShardTables tables;
+    private long shareBytes;
+    private long shareImageIndex = -1;
+
+    public OffsetMemory(
+            OffsetsLogContext context,
+            int partitionIndex,
+            LiveRecords liveRecords,
+            OffsetStore offsets,
+            ShardTables tables) {
+        this.tables = tables;
+        this.context = context;
+        this.partitionIndex = partitionIndex;
+        this.liveRecords = liveRecords;
+        this.offsets = offsets;
+    }
+
+    /** Throws {@code error} if the group does not exist and may not be created. */
+    public void checkGroupCreation(String groupId, Errors error) {
+        if (liveRecords.getGroupIds().contains(groupId) || offsets.getGroupIds().contains(groupId)) {
+            return;
+        }
+        if (Utils.utf8Length(groupId) > MAX_GROUP_ID_BYTES) {
+            throw context.recordRefusal(
+                    Errors.INVALID_GROUP_ID, "the group.id of a new group exceeds " + MAX_GROUP_ID_BYTES + " bytes");
+        }
+        checkUsage(GROUP_RECORD_BYTES, NEW_GROUP_PERCENT, error, "new groups");
+    }
+
+    public void checkCommits(List<OffsetChange> commits) {
+        long growthBytes =
+                commits.stream().mapToLong(offsets::computeGrowthBytes).sum();
+        if (growthBytes > 0 && exceedsShare(growthBytes, NEW_PARTITION_PERCENT)) {
+            if (commits.stream().allMatch(offsets::containsPartitions)) {
+                checkUsage(growthBytes, 100, Errors.INVALID_COMMIT_OFFSET_SIZE, "larger offsets or metadata");
+            } else {
+                checkUsage(
+                        growthBytes,
+                        NEW_PARTITION_PERCENT,
+                        Errors.INVALID_COMMIT_OFFSET_SIZE,
+                        "offsets of further partitions");
+            }
+        }
+    }
+
+    public void checkPendingOffsets(long addedBytes) {
+        checkUsage(addedBytes, 100, Errors.INVALID_COMMIT_OFFSET_SIZE, "offsets in transactions");
+    }
+
+    public long getMaxRegistrationBytes() {
+        return Math.min(
+                getShareBytes() * REGISTRATION_PERCENT / 100,
+                getShareBytes() - getUsedBytes() + tables.registrations().getHeapBytes());
+    }
+
+    public long getMaxMarkerBytes() {
+        return getShareBytes() * DELETION_MARKER_PERCENT / 100;
+    }
+
+    public long getUsedPercent() {
+        return 100 * getUsedBytes() / getShareBytes();
+    }
+
+    private boolean exceedsShare(long addedBytes, int percent) {
+        return 100 * (getUsedBytes() + addedBytes) > percent * getShareBytes();
+    }
+
+    private void checkUsage(long addedBytes, int percent, Errors error, String refusedKind) {
+        if (exceedsShare(addedBytes, percent)) {
+            throw context.recordRefusal(
+                    error,
+                    "offsets partition " + partitionIndex + " refuses " + refusedKind + " above " + percent
+                            + "% of shareBytes=" + getShareBytes() + ", and has usedBytes=" + getUsedBytes()
+                            + "; delete unused groups, or raise group.offsets.max.bytes and the heap");
+        }
+    }
+
+    private long getUsedBytes() {
+        return offsets.getHeapBytes()
+                + tables.getHeapBytes()
+                + (long) GROUP_RECORD_BYTES * liveRecords.getGroupIds().size();
+    }
+
+    private long getShareBytes() {
+        TopicCatalog topics = context.getTopics();
+        if (shareImageIndex != topics.version()) {
+            shareImageIndex = topics.version();
+            shareBytes =
+                    context.getSettings().maxOffsetBytes() / topics.countColocatedOffsetsPartitions(partitionIndex);
+        }
+        return shareBytes;
+    }
+}

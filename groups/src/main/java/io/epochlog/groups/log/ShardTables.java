@@ -1,0 +1,40 @@
+package io.epochlog.groups.log;
+
+import io.epochlog.groups.offsets.DeletionMarker;
+import io.epochlog.groups.offsets.RecordTable;
+import io.epochlog.groups.offsets.ReleasedOffset;
+import io.epochlog.groups.transaction.PendingOffset;
+import io.epochlog.groups.transaction.ProducerRegistration;
+import io.epochlog.runtime.codec.Codec;
+import java.util.List;
+
+/** The {@link RecordTable}s of one offsets partition. Key types -1 and -2 belong to {@link OffsetRecords}. */
+public record ShardTables(
+        RecordTable<String, ProducerRegistration> registrations,
+        RecordTable<Long, PendingOffset> pendingOffsets,
+        RecordTable<ReleasedOffset.Key, ReleasedOffset> releasedOffsets,
+        RecordTable<DeletionMarker, DeletionMarker> deletionMarkers,
+        RecordTable<Long, Long> deletionIndex) {
+    public static ShardTables createEmpty() {
+        return new ShardTables(
+                new RecordTable<>(
+                        -3, String.class, ProducerRegistration.CODEC, ProducerRegistration::estimateHeapBytes),
+                new RecordTable<>(-4, long.class, PendingOffset.CODEC, offset -> offset.estimateHeapBytes()),
+                new RecordTable<>(
+                        -5, ReleasedOffset.Key.class, ReleasedOffset.CODEC, ReleasedOffset::estimateHeapBytes),
+                new RecordTable<>(-500, DeletionMarker.class, DeletionMarker.CODEC, DeletionMarker::estimateHeapBytes),
+                new RecordTable<>(-501, long.class, Codec.deriveFrom(long.class), _ -> 100));
+    }
+
+    public List<RecordTable<?, ?>> listTables() {
+        return List.of(registrations, pendingOffsets, releasedOffsets, deletionMarkers, deletionIndex);
+    }
+
+    long getHeapBytes() {
+        return registrations.getHeapBytes()
+                + pendingOffsets.getHeapBytes()
+                + releasedOffsets.getHeapBytes()
+                + deletionMarkers.getHeapBytes()
+                + deletionIndex.getHeapBytes();
+    }
+}

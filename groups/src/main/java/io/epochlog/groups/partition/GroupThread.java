@@ -1,0 +1,244 @@
+package io.epochlog.groups.partition;
+
+import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.common.GroupMetrics;
+import io.epochlog.groups.common.Mailbox;
+import io.epochlog.groups.common.MemberMemory;
+import io.epochlog.groups.common.RegexMatcher;
+import io.epochlog.groups.common.SessionClock;
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.group.GroupContext;
+import io.epochlog.groups.kafka.KafkaShardFactory;
+import io.epochlog.groups.kafka.ShardScheduler;
+import io.epochlog.groups.offsets.PartitionCommitTimes;
+import io.epochlog.groups.transaction.MarkerSender;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.replication.retention.RetentionRequest;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.node.NodeRuntime;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that runs all shards of a broker, and what they share. The constructor and {@link #postTask} are for the
+ * state thread, the getters of final fields for both, and the rest for the group thread.
+ */
+public final class GroupThread implements GroupContext {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupThread.class);
+    private static final long REFUSAL_LOG_INTERVAL_MS = 10_000;
+
+    private final EventLoop loop;
+    private final GroupSettings settings;
+    private final GroupMetrics metrics;
+    private final ControllerChannel controller;
+    private final MarkerSender markerSender;
+    private final Mailbox inbox;
+    private final Mailbox outbox;
+    private MetadataImage postedImage = MetadataImage.EMPTY;
+
+    private final MemberMemory memberMemory;
+    private final RegexMatcher regexMatcher;
+    private final SessionClock sessionClock;
+    private final UnloadedGroups unloadedGroups;
+    private final PartitionCommitTimes commitTimes = new PartitionCommitTimes();
+    private long nextRefusalLogMs;
+    private long nextErrorLogMs;
+    private final Set<Shard> shards = new LinkedHashSet<>();
+    private @Nullable KafkaShardFactory factory;
+    private @Nullable TopicCatalog topics;
+
+    GroupThread(
+            NodeRuntime runtime,
+            GroupSettings settings,
+            GroupMetrics metrics,
+            ControllerChannel controller,
+            MarkerSender markerSender,
+            RetentionChannel retentionChannel) {
+        this.markerSender = markerSender;
+        this.loop = runtime.threads().startLoop("groups");
+        this.settings = settings;
+        this.metrics = metrics;
+        this.controller = controller;
+        this.inbox = new Mailbox(runtime.loop(), loop, runtime.batchingDelay(), settings.handOffIntervalMs());
+        this.outbox = new Mailbox(loop, runtime.loop(), runtime.batchingDelay(), settings.handOffIntervalMs());
+        this.memberMemory = new MemberMemory(settings.maxMemberBytes());
+        this.regexMatcher = new RegexMatcher(loop);
+        this.sessionClock = new SessionClock(loop);
+        this.unloadedGroups = new UnloadedGroups(loop);
+        loop.execute(this::loadKafkaClasses);
+        startMonitor(
+                runtime.metrics(), PositionMonitor.Check.EXPIRED, retentionChannel, RetentionRequest.Bound.LOG_START);
+        startMonitor(
+                runtime.metrics(),
+                PositionMonitor.Check.OVERDUE,
+                retentionChannel,
+                RetentionRequest.Bound.HIGH_WATERMARK);
+        runtime.metrics()
+                .registerGaugeFamily(new GaugeFamily(
+                        "group_committed_offset",
+                        "The offsets of the groups that this broker coordinates, without offset gaps.",
+                        List.of("group", "topic", "partition"),
+                        loop,
+                        sink -> shards.forEach(shard -> shard.collectOffsets(sink))));
+        runtime.metrics()
+                .registerGaugeFamily(new GaugeFamily(
+                        "group_memory_used_percent",
+                        "The use of group.members.max.bytes, and of the fullest offsets partition's share of group.offsets.max.bytes.",
+                        List.of("limit"),
+                        loop,
+                        sink -> {
+                            sink.addSample(memberMemory.getUsedPercent(), "members");
+                            sink.addSample(
+                                    shards.stream()
+                                            .mapToLong(shard ->
+                                                    shard.getOffsetMemory().getUsedPercent())
+                                            .max()
+                                            .orElse(0),
+                                    "offsets");
+                        }));
+    }
+
+    /** Runs {@code task} on the group thread, where it sees the topics of the current image. */
+    void postTask(Runnable task) {
+        postImage();
+        inbox.execute(task);
+    }
+
+    /** Passes the current image to the group thread, if it has changed. */
+    void postImage() {
+        MetadataImage image = controller.getImage();
+        if (image.getIndex() != postedImage.getIndex()) {
+            postedImage = image;
+            inbox.execute(() -> updateTopics(new TopicCatalog(image)));
+        }
+    }
+
+    /** Call on the state thread. See {@link ControllerChannel#awaitStableMetadata}. */
+    void awaitStableMetadata(Runnable task) {
+        controller.awaitStableMetadata(task);
+    }
+
+    /** Runs {@code task} on the state thread. */
+    void postToStateThread(Runnable task) {
+        outbox.execute(task);
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    MarkerSender getMarkerSender() {
+        return markerSender;
+    }
+
+    @Override
+    public GroupSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public GroupMetrics getMetrics() {
+        return metrics;
+    }
+
+    @Override
+    public KafkaShardFactory getFactory() {
+        return Objects.requireNonNull(factory);
+    }
+
+    @Override
+    public TopicCatalog getTopics() {
+        return Objects.requireNonNull(topics);
+    }
+
+    @Override
+    public MemberMemory getMemberMemory() {
+        return memberMemory;
+    }
+
+    @Override
+    public SessionClock getSessionClock() {
+        return sessionClock;
+    }
+
+    UnloadedGroups getUnloadedGroups() {
+        return unloadedGroups;
+    }
+
+    @Override
+    public PartitionCommitTimes getCommitTimes() {
+        return commitTimes;
+    }
+
+    @Override
+    public RegexMatcher getRegexMatcher() {
+        return regexMatcher;
+    }
+
+    @Override
+    public ApiException recordRefusal(Errors error, String message) {
+        metrics.limitRefusals().increment();
+        if (loop.getMonotonicMs() >= nextRefusalLogMs) {
+            nextRefusalLogMs = loop.getMonotonicMs() + REFUSAL_LOG_INTERVAL_MS;
+            LOG.warn("Refusing a request with {}: {}", error, message);
+        }
+        return error.exception(message);
+    }
+
+    void recordUnexpectedError(RuntimeException exception) {
+        metrics.unexpectedErrors().increment();
+        if (loop.getMonotonicMs() >= nextErrorLogMs) {
+            nextErrorLogMs = loop.getMonotonicMs() + REFUSAL_LOG_INTERVAL_MS;
+            LOG.error("A group operation failed unexpectedly", exception);
+        }
+    }
+
+    void addShard(Shard shard) {
+        shards.add(shard);
+    }
+
+    void removeShard(Shard shard) {
+        shards.remove(shard);
+    }
+
+    private void startMonitor(
+            Metrics registry, PositionMonitor.Check check, RetentionChannel channel, RetentionRequest.Bound bound) {
+        Consumer<Consumer<Map<PartitionId, Long>>> source = callback -> postToStateThread(
+                () -> channel.collectBounds(bound, offsets -> postTask(() -> callback.accept(offsets))));
+        loop.execute(new PositionMonitor(loop, registry, check, shards, source)::requestBounds);
+    }
+
+    /** Initializes the library off the state thread, and ahead of a follower's first failover. */
+    private void loadKafkaClasses() {
+        topics = new TopicCatalog(MetadataImage.EMPTY);
+        factory = new KafkaShardFactory(
+                loop, settings, (topicId, index) -> getTopics().findPreferredLeader(topicId, index));
+        factory.createShard(new ShardScheduler(loop, sessionClock, _ -> {}));
+    }
+
+    private void updateTopics(TopicCatalog nextTopics) {
+        TopicCatalog.Delta delta = getTopics().computeDelta(nextTopics);
+        // The delta omits a topic that was both created and deleted since the previous catalog.
+        boolean hasDeletion = nextTopics.getDeletedNames().lastDeletionIndex()
+                > getTopics().getDeletedNames().lastDeletionIndex();
+        topics = nextTopics;
+        if (hasDeletion || !delta.isEmpty()) {
+            List.copyOf(shards).forEach(shard -> shard.handleTopicChanges(delta));
+        }
+    }
+}

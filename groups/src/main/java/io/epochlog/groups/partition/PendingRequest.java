@@ -1,0 +1,62 @@
+package io.epochlog.groups.partition;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+
+/**
+ * A request on its way through a shard. Only the first outcome reaches the callback. Confined to the state thread, except
+ * that the group thread runs the operation.
+ */
+public final class PendingRequest<T> {
+    private final Shard.Operation<T> operation;
+    private final Function<ApiError, T> errorResponse;
+    private final Consumer<T> callback;
+    private boolean confirmationRequired;
+    private boolean errorConfirmationRequired;
+    private boolean finished;
+
+    public PendingRequest(Shard.Operation<T> operation, Function<ApiError, T> errorResponse, Consumer<T> callback) {
+        this.operation = operation;
+        this.errorResponse = errorResponse;
+        this.callback = callback;
+    }
+
+    /** Makes the reply wait until the leadership is confirmed (R10). */
+    public PendingRequest<T> requireConfirmation() {
+        confirmationRequired = true;
+        return this;
+    }
+
+    /** Like {@link #requireConfirmation}, only for a refusal by the operation. */
+    public PendingRequest<T> requireConfirmationOfErrors() {
+        errorConfirmationRequired = true;
+        return this;
+    }
+
+    boolean isConfirmationRequired(boolean failed) {
+        return confirmationRequired || (failed && errorConfirmationRequired);
+    }
+
+    Shard.Operation<T> getOperation() {
+        return operation;
+    }
+
+    void complete(T response) {
+        if (!finished) {
+            finished = true;
+            callback.accept(response);
+        }
+    }
+
+    public void fail(ApiError error) {
+        if (!finished) {
+            complete(errorResponse.apply(error));
+        }
+    }
+
+    public void fail(Errors error) {
+        fail(new ApiError(error));
+    }
+}

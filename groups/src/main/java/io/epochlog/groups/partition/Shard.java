@@ -1,0 +1,292 @@
+package io.epochlog.groups.partition;
+
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.group.GroupHost;
+import io.epochlog.groups.group.GroupMachine;
+import io.epochlog.groups.log.LiveRecords;
+import io.epochlog.groups.log.OffsetMemory;
+import io.epochlog.groups.log.OffsetsLogWriter;
+import io.epochlog.groups.log.ShardLog;
+import io.epochlog.groups.log.ShardTables;
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.OffsetStore;
+import io.epochlog.groups.offsets.PartitionCommitTimes;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of one offsets partition, from one load until the next failure. Confined to the group thread.
+ *
+ * <p>The state reflects every record that was added to the log, committed or not. Every reply, also of a read, is held
+ * until the records before it are committed, so no client sees state that a failure can undo.
+ */
+public final class Shard implements GroupHost {
+    private static final long EXPIRY_INTERVAL_MS = 600_000;
+
+    private final GroupThread thread;
+    private final int partitionIndex;
+    private final LiveRecords liveRecords;
+    private final OffsetStore offsets;
+    private final OffsetMemory offsetMemory;
+    private final OffsetsLogWriter writer;
+    private final ActiveGroups activeGroups;
+    private final ShardTables tables;
+    private final ShardTransactions transactions;
+    private final ReleasedOffsets releasedOffsets;
+    private final SuccessorOffsets successorOffsets;
+    private final BlockedRequests blockedRequests = new BlockedRequests();
+    private final List<Runnable> replies = new ArrayList<>();
+    private @Nullable Timer expiryTimer;
+    private final long loadNanos;
+    private boolean closed;
+
+    /** A request's work on the group thread. It completes {@code reply}, now or in a later operation, or throws. */
+    public interface Operation<T> {
+        void run(Shard shard, CompletableFuture<T> reply);
+    }
+
+    Shard(
+            GroupThread thread,
+            PartitionId partitionId,
+            ShardLog log,
+            LiveRecords liveRecords,
+            OffsetStore offsets,
+            ShardTables tables,
+            long logSizeBytes) {
+        this.thread = thread;
+        this.loadNanos = thread.getLoop().getMonotonicNanos();
+        this.partitionIndex = partitionId.index();
+        this.liveRecords = liveRecords;
+        this.offsets = offsets;
+        this.tables = tables;
+        this.offsetMemory = new OffsetMemory(thread, partitionId.index(), liveRecords, offsets, tables);
+        this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, tables, logSizeBytes);
+        this.activeGroups = new ActiveGroups(thread, this);
+        this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
+        this.successorOffsets = new SuccessorOffsets(this, activeGroups, tables);
+        this.transactions = new ShardTransactions(thread, this, partitionId, tables);
+    }
+
+    /** Starts a new session timeout for every member. */
+    void start() {
+        activeGroups.startGroups();
+        successorOffsets.reviewTopics();
+        // Deletion evidence: the removal of the topic ID. A topic that this image merely lacks may be newer than it.
+        offsets.removeTopics(getTopics()::isTopicDeleted);
+        offsets.removeEmptyGroups();
+        transactions.startTasks();
+        scheduleExpiry();
+        thread.addShard(this);
+        thread.getUnloadedGroups().removePartition(partitionIndex);
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            thread.getUnloadedGroups().addPartition(partitionIndex, listGroups());
+            writer.close();
+            activeGroups.stopGroups();
+            transactions.stopTasks();
+            Objects.requireNonNull(expiryTimer).cancel();
+            thread.removeShard(this);
+        }
+    }
+
+    /** Runs {@code operation}. At most one callback runs, and none if the shard is closed first. */
+    <T> void runOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
+        if (closed) {
+            return;
+        }
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        var _ = reply.whenComplete((response, exception) -> replies.add(
+                exception == null
+                        ? () -> onReply.accept(response)
+                        : () -> onError.accept(ApiError.fromThrowable(exception))));
+        try {
+            operation.run(this, reply);
+        } catch (ApiException exception) {
+            reply.completeExceptionally(exception);
+        } catch (RuntimeException exception) {
+            reportUnexpectedError(exception);
+            reply.completeExceptionally(exception);
+        }
+        releaseReplies();
+    }
+
+    /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
+    void handleTopicChanges(TopicCatalog.Delta delta) {
+        successorOffsets.reviewTopics();
+        if (!delta.deletedTopicIds().isEmpty()) {
+            offsets.removeTopics(delta.deletedTopicIds()::contains);
+        }
+        activeGroups.handleTopicChanges(delta);
+    }
+
+    /** Runs a request's {@code operation} on the state machine of a group, which need not exist. */
+    public <T> T callGroup(String groupId, Function<GroupMachine, T> operation) {
+        return activeGroups.callGroup(groupId, operation);
+    }
+
+    public void updateGroup(String groupId, Consumer<GroupMachine> operation) {
+        var _ = callGroup(groupId, machine -> {
+            operation.accept(machine);
+            return machine;
+        });
+    }
+
+    public List<ListedGroup> listGroups() {
+        Set<String> groupIds = new LinkedHashSet<>(activeGroups.getGroupIds());
+        groupIds.addAll(liveRecords.getGroupIds());
+        groupIds.addAll(offsets.getGroupIds());
+        return groupIds.stream().map(this::summarizeGroup).toList();
+    }
+
+    public long getLoadNanos() {
+        return loadNanos;
+    }
+
+    public PartitionCommitTimes getCommitTimes() {
+        return thread.getCommitTimes();
+    }
+
+    /** Applies a commit or a removal that is outside any transaction. */
+    public void changeOffsets(OffsetChange change) {
+        transactions.getPendingOffsets().removeSuperseded(change);
+        writer.addOffsetChange(change);
+        if (!change.removal()) {
+            successorOffsets.handleCommit(change.groupId(), change.topicName());
+        }
+    }
+
+    public GroupThread getThread() {
+        return thread;
+    }
+
+    public ReleasedOffsets getReleasedOffsets() {
+        return releasedOffsets;
+    }
+
+    public SuccessorOffsets getSuccessorOffsets() {
+        return successorOffsets;
+    }
+
+    public ShardTables getTables() {
+        return tables;
+    }
+
+    public ShardTransactions getTransactions() {
+        return transactions;
+    }
+
+    public TopicCatalog getTopics() {
+        return thread.getTopics();
+    }
+
+    @Override
+    public LiveRecords getLiveRecords() {
+        return liveRecords;
+    }
+
+    /** Changes go through {@link #changeOffsets}. */
+    @Override
+    public OffsetStore getOffsets() {
+        return offsets;
+    }
+
+    @Override
+    public OffsetMemory getOffsetMemory() {
+        return offsetMemory;
+    }
+
+    @Override
+    public OffsetsLogWriter getWriter() {
+        return writer;
+    }
+
+    public BlockedRequests getBlockedRequests() {
+        return blockedRequests;
+    }
+
+    /** Adds each committed offset with the labels group, topic and partition. */
+    void collectOffsets(GaugeFamily.Sink sink) {
+        offsets.streamTopics().forEach(topic -> {
+            if (!sink.trySkipSamples(topic.getOffsetCount())) {
+                for (CommittedOffset entry : topic.listOffsets()) {
+                    sink.addSample(
+                            getTopics()
+                                    .getGaps(topic.getTopicName(), entry.partitionIndex())
+                                    .countRecordsBelow(entry.offset()),
+                            topic.getGroupId(),
+                            topic.getTopicName(),
+                            Integer.toString(entry.partitionIndex()));
+                }
+            }
+        });
+    }
+
+    /** Kafka completes a reply before it returns the records, so replies are queued only after the whole operation. */
+    public void releaseReplies() {
+        replies.forEach(writer::runAfterCommit);
+        replies.clear();
+    }
+
+    /** Logs the tombstone that removes every record of a group of either type, but not its offsets. */
+    void removeGroupRecords(String groupId) {
+        writer.addRecords(List.of(CoordinatorRecord.tombstone(new GroupMetadataKey().setGroup(groupId))));
+    }
+
+    void reportUnexpectedError(RuntimeException exception) {
+        thread.recordUnexpectedError(exception);
+    }
+
+    private ListedGroup summarizeGroup(String groupId) {
+        Group group = activeGroups.findGroup(groupId);
+        if (group != null) {
+            return group.asListedGroup(GroupMachine.LATEST_STATE);
+        }
+        ListedGroup summary = new ListedGroup().setGroupId(groupId).setGroupState(ClassicGroupState.EMPTY.toString());
+        if (liveRecords.isConsumerGroup(groupId)) {
+            return summary.setGroupType(Group.GroupType.CONSUMER.toString())
+                    .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
+        }
+        GroupMetadataValue stored = liveRecords.findClassicGroup(groupId);
+        return summary.setGroupType(Group.GroupType.CLASSIC.toString())
+                .setProtocolType(stored == null ? "" : stored.protocolType());
+    }
+
+    private void scheduleExpiry() {
+        expiryTimer = thread.getLoop().scheduleMs(EXPIRY_INTERVAL_MS, this::removeUnusedGroups);
+    }
+
+    private void removeUnusedGroups() {
+        scheduleExpiry();
+        releasedOffsets.removeEndedReleases();
+        offsets.removeEmptyGroups();
+        for (String groupId : List.copyOf(liveRecords.getGroupIds())) {
+            if (!offsets.getGroupIds().contains(groupId)
+                    && !activeGroups.getGroupIds().contains(groupId)) {
+                removeGroupRecords(groupId);
+            }
+        }
+    }
+}

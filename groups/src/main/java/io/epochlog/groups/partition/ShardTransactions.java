@@ -1,0 +1,158 @@
+package io.epochlog.groups.partition;
+
+import io.epochlog.groups.log.ShardTables;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.transaction.PendingOffsets;
+import io.epochlog.groups.transaction.Transaction;
+import io.epochlog.groups.transaction.TransactionCoordinator;
+import io.epochlog.groups.transaction.TransactionHost;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.transaction.TransactionReply;
+import io.epochlog.replication.transaction.TransactionReply.Status;
+import io.epochlog.replication.transaction.TransactionRequest;
+import io.epochlog.runtime.Timer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's two parts in transactions: coordinator of its transactional IDs, and partition for its groups' offsets. Group thread only. */
+public final class ShardTransactions implements TransactionHost {
+    private static final long REVIEW_INTERVAL_MS = 10_000;
+
+    private final GroupThread thread;
+    private final Shard shard;
+    private final PartitionId partitionId;
+    private final TransactionCoordinator coordinator;
+    private final PendingOffsets pendingOffsets;
+    private Set<PendingOffsets.Owner> reviewedOwners = Set.of();
+    private @Nullable Timer reviewTimer;
+    private long lastPendingCommitNanos = Long.MIN_VALUE;
+
+    /** Also read on the state thread. */
+    private volatile boolean closed;
+
+    ShardTransactions(GroupThread thread, Shard shard, PartitionId partitionId, ShardTables tables) {
+        this.thread = thread;
+        this.shard = shard;
+        this.partitionId = partitionId;
+        coordinator = new TransactionCoordinator(
+                thread.getLoop(),
+                tables.registrations(),
+                this,
+                thread.getMetrics().transactions());
+        pendingOffsets =
+                new PendingOffsets(tables.pendingOffsets(), thread.getLoop().getMonotonicNanos());
+    }
+
+    void startTasks() {
+        coordinator.resumeTransactions();
+        reviewPendingOffsets();
+    }
+
+    void stopTasks() {
+        closed = true;
+        coordinator.cancelTimeouts();
+        Objects.requireNonNull(reviewTimer).cancel();
+    }
+
+    public TransactionCoordinator getCoordinator() {
+        return coordinator;
+    }
+
+    public PendingOffsets getPendingOffsets() {
+        return pendingOffsets;
+    }
+
+    public void addPendingCommit(PendingOffsets.Owner owner, OffsetChange commit, long connectionOpenNanos) {
+        lastPendingCommitNanos = thread.getLoop().getMonotonicNanos();
+        pendingOffsets.addCommit(owner, commit, connectionOpenNanos);
+    }
+
+    /** Returns an upper bound of the arrival of every pending offset since the load. */
+    public long getLastPendingCommitNanos() {
+        return lastPendingCommitNanos;
+    }
+
+    public void endPendingOffsets(PendingOffsets.Owner owner, boolean committed) {
+        for (OffsetChange change : pendingOffsets.endTransaction(owner, committed)) {
+            // A commit for a deleted topic would replace the offsets of a new one with its name.
+            if (!shard.getTopics().isTopicDeleted(change.topicId())) {
+                shard.getWriter().addOffsetChange(change);
+            }
+        }
+    }
+
+    @Override
+    public void runAfterCommit(Runnable task) {
+        shard.getWriter().runAfterCommit(task);
+    }
+
+    @Override
+    public Timer scheduleTask(long delayMs, Runnable task) {
+        return thread.getLoop().scheduleMs(delayMs, () -> runIfOpen(task));
+    }
+
+    @Override
+    public void sendMarkers(Transaction transaction, Runnable onComplete) {
+        thread.postToStateThread(() -> thread.getMarkerSender()
+                .sendMarkers(transaction, () -> closed, () -> thread.postTask(() -> runIfOpen(onComplete))));
+    }
+
+    @Override
+    public long sumForcedEpochs(List<PartitionId> partitionIds) {
+        long sum = 0;
+        for (PartitionId id : partitionIds) {
+            sum += shard.getTopics().getLastForcedEpoch(id) + 1L;
+        }
+        return sum;
+    }
+
+    @Override
+    public int getLastForcedEpoch() {
+        return shard.getTopics().getLastForcedEpoch(partitionId);
+    }
+
+    @Override
+    public long getMaxHeapBytes() {
+        return shard.getOffsetMemory().getMaxRegistrationBytes();
+    }
+
+    @Override
+    public ApiException recordRefusal(Errors error, String message) {
+        return thread.recordRefusal(error, message);
+    }
+
+    /** Asks about the transactions that have lasted a whole interval, since a forced election can have removed their markers. */
+    private void reviewPendingOffsets() {
+        reviewTimer = scheduleTask(REVIEW_INTERVAL_MS, this::reviewPendingOffsets);
+        List<PendingOffsets.Owner> owners = pendingOffsets.listOwners();
+        owners.stream()
+                .filter(reviewedOwners::contains)
+                .forEach(owner -> thread.postToStateThread(() -> thread.getMarkerSender()
+                        .channel()
+                        .sendRequest(
+                                new TransactionRequest.Resolve(
+                                        owner.producer(), partitionId, TransactionRequest.Reason.REVIEW),
+                                reply -> thread.postTask(() -> runIfOpen(() -> applyResolution(owner, reply))))));
+        reviewedOwners = Set.copyOf(owners);
+    }
+
+    private void applyResolution(PendingOffsets.Owner owner, TransactionReply reply) {
+        boolean sameTransaction = reply.transactionNumber() == owner.transactionNumber();
+        if (reply.status() != Status.RETRY
+                && reply.status() != Status.UNKNOWN_OUTCOME
+                && !(sameTransaction && reply.status() == Status.ONGOING)) {
+            endPendingOffsets(owner, sameTransaction && reply.status() == Status.COMMITTED);
+        }
+    }
+
+    private void runIfOpen(Runnable task) {
+        if (!closed) {
+            task.run();
+            shard.releaseReplies();
+        }
+    }
+}

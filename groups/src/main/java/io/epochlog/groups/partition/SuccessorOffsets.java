@@ -1,0 +1,226 @@
+package io.epochlog.groups.partition;
+
+import io.epochlog.groups.log.ShardTables;
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.DeletionMarker;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.RecordTable;
+import io.epochlog.metadata.DeletedNames;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * R12: a group with a subscription or offsets in a topic at its deletion gets the successor's first offsets. Without them, a
+ * consumer that resumes with {@code auto.offset.reset=latest} would skip records. Confined to the group thread.
+ *
+ * <p>The offsets log holds the index of the last deletion whose markers it has, ahead of every later change of a group. A
+ * coordinator therefore adds exactly the markers that a failed one did not commit, and no deletion waits for them.
+ */
+public final class SuccessorOffsets {
+    private static final Logger LOG = LoggerFactory.getLogger(SuccessorOffsets.class);
+    private static final long DELETION_INDEX_KEY = 0;
+
+    private final Shard shard;
+    private final ActiveGroups groups;
+    private final RecordTable<DeletionMarker, DeletionMarker> markers;
+    private final RecordTable<Long, Long> deletionIndex;
+
+    /** Below feature version 4, the log cannot hold these markers. */
+    private final Map<String, Set<String>> markedNamesByGroupId = new LinkedHashMap<>();
+
+    SuccessorOffsets(Shard shard, ActiveGroups groups, ShardTables tables) {
+        this.shard = shard;
+        this.groups = groups;
+        markers = tables.deletionMarkers();
+        deletionIndex = tables.deletionIndex();
+        markers.getValues().forEach(marker -> addMarker(marker.groupId(), marker.topicName()));
+    }
+
+    /** Must precede the removal of deleted topics' offsets, and every operation of a group on the current topics. */
+    void reviewTopics() {
+        markRecordedDeletions();
+        if (shard.getTopics().mayHaveUnrecordedDeletions()) {
+            for (String groupId : groups.getGroupIds()) {
+                UnrecordedDeletions.selectDeletedNames(
+                                shard, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
+                        .forEach(topicName -> addMarker(groupId, topicName));
+            }
+        }
+        Set<String> staleGroupIds = new TreeSet<>();
+        for (DeletionMarker marker : listMarkers()) {
+            TopicMetadata successor = findSuccessor(marker);
+            if (successor != null && groups.getGroupIds().contains(marker.groupId())) {
+                if (shard.getTopics().mayReuseOffsets(successor)) {
+                    staleGroupIds.add(marker.groupId());
+                }
+                if (tryReplaceMarker(marker)) {
+                    continue;
+                }
+            }
+            if (shard.getTopics().getFeatureVersion() >= FeatureVersion.V4 && markers.findValue(marker) == null) {
+                markers.putValue(marker, marker);
+            }
+        }
+        limitMarkerBytes();
+        staleGroupIds.forEach(groupId ->
+                groups.removeMembers(groupId, "their positions may be in a topic that an earlier release recreated"));
+    }
+
+    /**
+     * Must follow the join of a group's first member. Until then, or until a commit, an empty group has only markers, since
+     * offsets would keep it from expiring and show a lag if it never returns.
+     */
+    void handleGroupStart(String groupId) {
+        listMarkers(groupId).forEach(this::tryReplaceMarker);
+    }
+
+    /** Must follow a commit, which shows that a group without members uses the successor. */
+    void handleCommit(String groupId, String topicName) {
+        if (hasMarker(groupId, topicName)) {
+            tryReplaceMarker(new DeletionMarker(groupId, topicName));
+        }
+    }
+
+    public void handleGroupDeletion(String groupId) {
+        listMarkers(groupId).forEach(this::removeMarker);
+    }
+
+    /** Stores the first offsets if the group has a marker and the successor exists. Throws at the memory limit. */
+    public void replaceMarker(String groupId, String topicName) {
+        DeletionMarker marker = new DeletionMarker(groupId, topicName);
+        TopicMetadata successor = findSuccessor(marker);
+        if (successor == null || !hasMarker(groupId, topicName)) {
+            return;
+        }
+        List<Integer> indexes =
+                IntStream.range(0, successor.partitionCount()).boxed().toList();
+        List<CommittedOffset> offsets = listFirstOffsets(groupId, successor, indexes);
+        if (!offsets.isEmpty()) {
+            OffsetChange commit = new OffsetChange(groupId, topicName, successor.id(), offsets, false);
+            shard.getOffsetMemory().checkCommits(List.of(commit));
+            shard.getWriter().addOffsetChange(commit);
+        }
+        removeMarker(marker);
+    }
+
+    /**
+     * Returns the offsets that the group's marker implies for those {@code indexes} that have none. Offset 0 is below the first
+     * offset, and so follows the log start. KafkaJS commits a negative offset for none.
+     */
+    public List<CommittedOffset> listFirstOffsets(String groupId, TopicMetadata topic, List<Integer> indexes) {
+        if (!hasMarker(groupId, topic.name())) {
+            return List.of();
+        }
+        Map<Integer, CommittedOffset> stored =
+                shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
+        boolean hasInitialGap = shard.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
+        return indexes.stream()
+                .filter(index -> index >= 0 && index < topic.partitionCount())
+                .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
+                .map(index -> new CommittedOffset(
+                        index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
+                .toList();
+    }
+
+    /** Returns false at the memory limit, which counts and logs the refusal. The marker then still answers OffsetFetch. */
+    private boolean tryReplaceMarker(DeletionMarker marker) {
+        try {
+            replaceMarker(marker.groupId(), marker.topicName());
+            return true;
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
+    private @Nullable TopicMetadata findSuccessor(DeletionMarker marker) {
+        return shard.getTopics().topicMetadata(marker.topicName()).orElse(null);
+    }
+
+    /** Offsets count like a subscription: their consumer can be stopped, or have unsubscribed because it saw the deletion first. */
+    private void markRecordedDeletions() {
+        DeletedNames deletedNames = shard.getTopics().getDeletedNames();
+        long markedIndex = Objects.requireNonNullElse(deletionIndex.findValue(DELETION_INDEX_KEY), 0L);
+        if (deletedNames.lastDeletionIndex() <= markedIndex) {
+            return;
+        }
+        deletionIndex.putValue(DELETION_INDEX_KEY, deletedNames.lastDeletionIndex());
+        Stream.concat(
+                        groups.getGroupIds().stream()
+                                .flatMap(groupId -> getSubscribedNames(groupId).stream()
+                                        .map(topicName -> new DeletionMarker(groupId, topicName))),
+                        shard.getOffsets()
+                                .streamTopics()
+                                .map(topic -> new DeletionMarker(topic.getGroupId(), topic.getTopicName())))
+                .filter(marker -> deletedNames.getDeletionIndex(marker.topicName()) > markedIndex)
+                .forEach(marker -> addMarker(marker.groupId(), marker.topicName()));
+    }
+
+    private Set<String> getSubscribedNames(String groupId) {
+        return switch (groups.findGroup(groupId)) {
+            case ClassicGroup group -> group.subscribedTopics().orElse(Set.of());
+            case ConsumerGroup group -> group.subscribedTopicNames().keySet();
+            case null, default -> Set.of();
+        };
+    }
+
+    /** R15: any number of topics can be deleted and never recreated. */
+    private void limitMarkerBytes() {
+        long maxBytes = shard.getOffsetMemory().getMaxMarkerBytes();
+        while (markers.getHeapBytes() > maxBytes) {
+            DeletionMarker oldest = markers.getValues().iterator().next();
+            removeMarker(oldest);
+            shard.getThread().getMetrics().droppedMarkers().increment();
+            LOG.warn(
+                    "Dropped the deletion marker of group={} in topic={} above maxBytes={}, a share of"
+                            + " group.offsets.max.bytes; auto.offset.reset applies to that group in a recreated topic",
+                    oldest.groupId(),
+                    oldest.topicName(),
+                    maxBytes);
+        }
+    }
+
+    private boolean hasMarker(String groupId, String topicName) {
+        return markedNamesByGroupId.getOrDefault(groupId, Set.of()).contains(topicName);
+    }
+
+    private List<DeletionMarker> listMarkers() {
+        return markedNamesByGroupId.keySet().stream()
+                .flatMap(groupId -> listMarkers(groupId).stream())
+                .toList();
+    }
+
+    private List<DeletionMarker> listMarkers(String groupId) {
+        return markedNamesByGroupId.getOrDefault(groupId, Set.of()).stream()
+                .map(topicName -> new DeletionMarker(groupId, topicName))
+                .toList();
+    }
+
+    private void addMarker(String groupId, String topicName) {
+        markedNamesByGroupId.computeIfAbsent(groupId, _ -> new TreeSet<>()).add(topicName);
+    }
+
+    private void removeMarker(DeletionMarker marker) {
+        Set<String> topicNames = Objects.requireNonNull(markedNamesByGroupId.get(marker.groupId()));
+        topicNames.remove(marker.topicName());
+        if (topicNames.isEmpty()) {
+            markedNamesByGroupId.remove(marker.groupId());
+        }
+        if (markers.findValue(marker) != null) {
+            markers.putValue(marker, null);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.epochlog.groups.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.groups.OwnershipSimulation;
+import io.epochlog.groups.SimulatedClassicConsumer;
+import io.epochlog.groups.SimulatedConsumer;
+import io.epochlog.groups.SimulatedKip848Consumer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which Kafka's state machine alone leaves a subscribed partition with no owner, or with two. */
+class PartitionOwnershipTest {
+    private static final List<String> CHARGES = List.of("charges");
+
+    private final OwnershipSimulation group = new OwnershipSimulation(1);
+
+    @BeforeEach
+    void createTopics() {
+        group.addPartitions("charges", 6);
+        group.addPartitions("refunds", 2);
+    }
+
+    @Test
+    void assignsTopicThatRestartedStaticMemberAdds() {
+        startClassicConsumer("host-1", CHARGES).stopProcess(true);
+        startClassicConsumer("host-1", List.of("charges", "refunds"));
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @Test
+    void assignsPartitionsAddedWhileStaticLeaderRestarts() {
+        startClassicConsumer("host-1", CHARGES).stopProcess(true);
+        group.addPartitions("charges", 4);
+        startClassicConsumer("host-1", CHARGES);
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void assignsAddedPartitionsIfNoMemberKnowsThatItIsLeader(boolean failsOver) {
+        startClassicConsumer("host-1", CHARGES).stopProcess(true);
+        SimulatedClassicConsumer successor = new SimulatedClassicConsumer(group, "host-1", CHARGES);
+        successor.joinVersion = 5;
+        startConsumer(successor);
+        group.addPartitions("charges", 4);
+        if (failsOver) {
+            group.fixture.failOver();
+        }
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @Test
+    void dropsRegexOfReplacedStaticMember() {
+        SimulatedConsumer original = startKip848Consumer("host-1", List.of(".*"));
+        startKip848Consumer("host-2", List.of("refunds"));
+        startKip848Consumer("host-3", CHARGES);
+        original.stopProcess(true);
+        startKip848Consumer("host-1", List.of("refunds"));
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @Test
+    void dropsRegexWhoseRemovalWasInLostHeartbeat() {
+        SimulatedConsumer consumer = startKip848Consumer(null, List.of(".*"));
+        startKip848Consumer(null, CHARGES);
+        group.messageLossProbability = 1;
+        consumer.subscription = List.of("refunds");
+        group.runForMs(4_000);
+        group.messageLossProbability = 0;
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withholdsPartitionsOfMemberInAssignmentCallback(boolean failsOver) {
+        SimulatedConsumer slowConsumer = new SimulatedKip848Consumer(group, null, CHARGES);
+        slowConsumer.processingDelayMs = () -> 10_000;
+        startConsumer(slowConsumer);
+        group.runForMs(8_000);
+        SimulatedConsumer other = startKip848Consumer(null, CHARGES);
+        if (failsOver) {
+            group.fixture.failOver();
+        }
+        group.messageLossProbability = 1;
+        group.runForMs(2_000);
+        group.messageLossProbability = 0;
+
+        group.assertExactlyOneOwnerAfterConvergence();
+        assertThat(other.ownedPartitions).hasSize(3);
+    }
+
+    @Test
+    void assignsAllPartitionsAfterStaticMemberReturnsAsClassic() {
+        startKip848Consumer("host-1", CHARGES).stopProcess(true);
+        startClassicConsumer("host-2", CHARGES);
+        startClassicConsumer("host-1", CHARGES);
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({", false", ", true", "host-1, false", "host-1, true"})
+    void withholdsPartitionsOfBusyMemberDuringMigrationToClassic(String instanceId, boolean failsOver) {
+        startClassicConsumer(null, CHARGES).processingDelayMs = () -> 20_000;
+        startKip848Consumer(instanceId, CHARGES).stopProcess(true);
+        startClassicConsumer(instanceId, CHARGES);
+        if (failsOver) {
+            group.fixture.failOver();
+        }
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    @Test
+    void keepsMemberWhoseRebalanceTimeoutStartedBeforeTwoMigrations() {
+        SimulatedConsumer busyConsumer = startClassicConsumer(null, CHARGES);
+        busyConsumer.processingDelayMs = () -> 20_000;
+        startKip848Consumer(null, CHARGES).stopProcess(true);
+        group.runForMs(22_000);
+        startKip848Consumer(null, CHARGES);
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    private SimulatedConsumer startClassicConsumer(String instanceId, List<String> subscription) {
+        return startConsumer(new SimulatedClassicConsumer(group, instanceId, subscription));
+    }
+
+    private SimulatedConsumer startKip848Consumer(String instanceId, List<String> subscription) {
+        return startConsumer(new SimulatedKip848Consumer(group, instanceId, subscription));
+    }
+
+    private SimulatedConsumer startConsumer(SimulatedConsumer consumer) {
+        group.startConsumer(consumer);
+        group.runForMs(3_000);
+        return consumer;
+    }
+}
