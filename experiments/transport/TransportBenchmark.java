@@ -1,9 +1,9 @@
 import module java.base;
 
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientListener;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.client.KafkaListener;
 import io.epochlog.server.loop.IoLoop;

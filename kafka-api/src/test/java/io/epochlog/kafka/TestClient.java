@@ -2,13 +2,13 @@ package io.epochlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientListener;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;

@@ -1,6 +1,6 @@
 package io.epochlog.kafka;
 
-import io.epochlog.kafka.session.ClientListener;
+import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.kafka.client.DivergedPositions;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.FetchResult;
@@ -8,7 +9,6 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LegacyErrors;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.session.DivergedPositions;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.Topic;

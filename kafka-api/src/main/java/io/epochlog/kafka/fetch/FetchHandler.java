@@ -1,14 +1,14 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.FetchResponseWriter;
 import io.epochlog.kafka.codec.FetchResult;
 import io.epochlog.kafka.codec.RequestReader;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.session.ConsumerState;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.InPlaceHandler;
-import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.Metrics;
 import java.nio.ByteBuffer;

@@ -1,9 +1,9 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.session.ConsumerState;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;

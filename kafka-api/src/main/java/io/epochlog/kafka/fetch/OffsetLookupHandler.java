@@ -1,12 +1,12 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.kafka.client.ConsumerState;
+import io.epochlog.kafka.client.DivergedPositions;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.EpochCommitWaiter;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.session.ConsumerState;
 import io.epochlog.kafka.session.DiskReadQueue;
-import io.epochlog.kafka.session.DivergedPositions;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;

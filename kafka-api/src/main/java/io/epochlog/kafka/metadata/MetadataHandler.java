@@ -1,11 +1,11 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
-import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
 import io.epochlog.metadata.BrokerState;

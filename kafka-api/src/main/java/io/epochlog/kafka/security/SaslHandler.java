@@ -1,5 +1,6 @@
 package io.epochlog.kafka.security;
 
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.sasl.SaslDialog;
 import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.kafka.sasl.UserAccounts;
@@ -7,7 +8,6 @@ import io.epochlog.kafka.session.Authentication;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
-import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
 import java.nio.ByteBuffer;

@@ -1,5 +1,7 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.sasl.SaslDialog;
 import io.epochlog.kafka.sasl.UserAccounts;
 import io.epochlog.metadata.security.Acl;

@@ -1,6 +1,9 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.codec.RequestHeaderReader;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.MessageFrame;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.MemoryAccount;

@@ -1,7 +1,14 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.client.ClientLibrary;
+import io.epochlog.kafka.client.ConsumerState;
+import io.epochlog.kafka.client.MetadataRequestState;
 import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.kafka.common.ApiError;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.operator.ClientName;
 import io.epochlog.kafka.operator.ClientUsage;
 import io.epochlog.kafka.operator.OperatorProtocol;

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.metadata.security.QuotaType;
 import io.epochlog.runtime.EventLoop;
 import java.util.EnumMap;

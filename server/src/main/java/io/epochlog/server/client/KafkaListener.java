@@ -1,8 +1,8 @@
 package io.epochlog.server.client;
 
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientListener;
-import io.epochlog.kafka.session.ClientSession;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
+import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.CloseOrder;

@@ -1,7 +1,7 @@
 package io.epochlog.server.client;
 
 import io.epochlog.kafka.codec.RequestClassifier;
-import io.epochlog.kafka.session.ClientSession;
+import io.epochlog.kafka.connection.ClientSession;
 import java.nio.ByteBuffer;
 
 /**

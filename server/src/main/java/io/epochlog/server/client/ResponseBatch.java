@@ -1,6 +1,6 @@
 package io.epochlog.server.client;
 
-import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.runtime.Prefetchable;
 import io.epochlog.server.loop.Sockets;
 import io.netty.buffer.ByteBuf;

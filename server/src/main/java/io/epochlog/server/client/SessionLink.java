@@ -1,9 +1,9 @@
 package io.epochlog.server.client;
 
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientListener;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.util.Objects;

@@ -11,8 +11,8 @@ import static io.epochlog.server.config.SecurityCatalog.PEER_KEY_FILE;
 import static io.epochlog.server.config.SecurityCatalog.SASL_MECHANISMS;
 import static io.epochlog.server.config.SecurityCatalog.SUPER_USERS;
 
+import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.sasl.SecuritySettings;
-import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.config.Setting;
 import io.netty.handler.ssl.ClientAuth;

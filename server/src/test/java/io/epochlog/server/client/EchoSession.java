@@ -1,8 +1,8 @@
 package io.epochlog.server.client;
 
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 

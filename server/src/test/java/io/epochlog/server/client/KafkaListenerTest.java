@@ -4,9 +4,9 @@ import static io.epochlog.server.LoopFixture.runOnLoop;
 import static io.epochlog.server.LoopFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.sasl.SecuritySettings;
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.IoLoop;

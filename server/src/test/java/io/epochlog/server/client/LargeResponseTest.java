@@ -1,7 +1,7 @@
 package io.epochlog.server.client;
 
+import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.sasl.SecuritySettings;
-import io.epochlog.kafka.session.ClientListener;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.Transport;

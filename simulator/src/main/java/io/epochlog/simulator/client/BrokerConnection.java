@@ -1,8 +1,8 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.runtime.Timer;
 import io.epochlog.simulator.SimulatedBroker;
 import io.epochlog.testkit.Simulation;

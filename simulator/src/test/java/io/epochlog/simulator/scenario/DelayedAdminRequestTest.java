@@ -5,9 +5,9 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;

@@ -1,10 +1,10 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
-import io.epochlog.kafka.session.ClientConnection;
-import io.epochlog.kafka.session.ClientSession;
-import io.epochlog.kafka.session.ResponseFrame;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 import java.util.EnumSet;
 import java.util.HashSet;

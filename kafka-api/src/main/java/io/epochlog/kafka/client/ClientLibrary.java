@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 import org.jspecify.annotations.Nullable;
 
@@ -38,23 +38,23 @@ public final class ClientLibrary {
         javaClient = name.equals("apache-kafka-java");
     }
 
-    void setClientId(@Nullable String newClientId) {
+    public void setClientId(@Nullable String newClientId) {
         clientId = newClientId;
         retryTimestamps.setClientId(newClientId);
     }
 
     /** Only its first connection sends ApiVersions, which has the software name. */
-    boolean isKafkaPython() {
+    public boolean isKafkaPython() {
         return String.valueOf(clientId).startsWith("kafka-python");
     }
 
     /** The default client ID of its admin client has the version. */
-    boolean isKafkaPythonBelowVersion3() {
+    public boolean isKafkaPythonBelowVersion3() {
         return String.valueOf(clientId).matches("kafka-python-[12]\\..*");
     }
 
     /** Returns whether ApiVersions or a default client ID has named a library other than aiokafka, which sends no name. */
-    boolean isLibraryIdentified() {
+    public boolean isLibraryIdentified() {
         return hasSoftwareName || isSaramaClient() || isKafkaPython();
     }
 }

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 import io.epochlog.runtime.Prefetchable;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class ConsumerState implements Prefetchable {
         return divergedPositions;
     }
 
-    void handleClose() {
+    public void handleClose() {
         if (fetchState != null) {
             fetchState.handleClose();
             fetchState = null;

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.connection;
 
 import io.epochlog.runtime.Prefetchable;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 import io.epochlog.storage.producer.TimestampEvidence;
 import java.util.Set;

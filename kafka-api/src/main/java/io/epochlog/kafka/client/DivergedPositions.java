@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.connection;
 
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ResponseHeaderData;
@@ -8,7 +8,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** A response of Kafka's protocol. The message must not change after construction. */
-final class MessageFrame implements ResponseFrame {
+public final class MessageFrame implements ResponseFrame {
 
     private final int correlationId;
     private final ApiMessage message;
@@ -17,7 +17,7 @@ final class MessageFrame implements ResponseFrame {
     private final ObjectSerializationCache cache = new ObjectSerializationCache();
     private final int sizeBytes;
 
-    MessageFrame(int correlationId, ApiMessage message, short version) {
+    public MessageFrame(int correlationId, ApiMessage message, short version) {
         this.correlationId = correlationId;
         this.message = message;
         this.version = version;
@@ -40,14 +40,14 @@ final class MessageFrame implements ResponseFrame {
     }
 
     /** Decodes what {@code frame} writes. */
-    static ApiMessage decodeMessage(ResponseFrame frame, ApiKeys apiKey, short version) {
+    public static ApiMessage decodeMessage(ResponseFrame frame, ApiKeys apiKey, short version) {
         ApiMessage message = apiKey.messageType.newResponse();
         message.read(readBody(frame, apiKey, version), version);
         return message;
     }
 
     /** Returns what {@code frame} writes after its header. */
-    static ByteBufferAccessor readBody(ResponseFrame frame, ApiKeys apiKey, short version) {
+    public static ByteBufferAccessor readBody(ResponseFrame frame, ApiKeys apiKey, short version) {
         ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
         frame.writeTo(bytes);
         ByteBufferAccessor input = new ByteBufferAccessor(bytes.flip().position(Integer.BYTES));

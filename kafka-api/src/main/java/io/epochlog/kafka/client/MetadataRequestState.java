@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
 /** What one connection's Metadata requests need to know of its earlier ones. Confined to the state thread. */
 public final class MetadataRequestState {
