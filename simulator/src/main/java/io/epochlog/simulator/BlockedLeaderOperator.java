@@ -4,6 +4,8 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.List;
 

@@ -1,6 +1,7 @@
 package io.epochlog.simulator;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.cluster.StorageVariant;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

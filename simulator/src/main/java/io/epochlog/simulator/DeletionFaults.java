@@ -3,6 +3,7 @@ package io.epochlog.simulator;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.DeletionChecker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.epochlog.simulator;
 
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.ArrayList;

@@ -4,6 +4,8 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.ReplicaChecker;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.Comparator;
 import java.util.List;

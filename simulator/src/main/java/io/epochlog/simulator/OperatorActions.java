@@ -8,6 +8,8 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.client.SimulatedClient;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
 import java.util.function.BooleanSupplier;

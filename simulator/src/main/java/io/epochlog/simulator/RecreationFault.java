@@ -5,6 +5,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.SimulatedClient;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,9 @@
 package io.epochlog.simulator;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.cluster.FaultKind;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.testkit.ReadFaults;
 import io.epochlog.testkit.SimulatedDisk;

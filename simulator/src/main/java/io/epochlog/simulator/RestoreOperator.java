@@ -7,6 +7,8 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.security.ScramVerifier;
+import io.epochlog.simulator.check.PromiseViolation;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;

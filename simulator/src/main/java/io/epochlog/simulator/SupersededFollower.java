@@ -7,6 +7,7 @@ import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 

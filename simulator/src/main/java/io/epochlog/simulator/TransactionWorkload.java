@@ -8,6 +8,8 @@ import io.epochlog.simulator.check.TransactionChecker;
 import io.epochlog.simulator.client.ClientActor;
 import io.epochlog.simulator.client.ReadCommittedActor;
 import io.epochlog.simulator.client.TransactionalActor;
+import io.epochlog.simulator.cluster.SimulatedCluster;
+import io.epochlog.simulator.cluster.StorageVariant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

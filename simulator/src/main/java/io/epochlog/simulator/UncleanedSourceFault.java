@@ -2,6 +2,9 @@ package io.epochlog.simulator;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.simulator.cluster.NodeSettings;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.file.DataDirectory;

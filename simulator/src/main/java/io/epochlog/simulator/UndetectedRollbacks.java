@@ -1,6 +1,7 @@
 package io.epochlog.simulator;
 
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.SimulatedNode;

@@ -7,6 +7,8 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.client.ProducerActor;
+import io.epochlog.simulator.cluster.NodeSettings;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.Simulation;
 import java.util.HashSet;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.epoch.EpochHistory;

@@ -1,7 +1,6 @@
 package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.epoch.EpochHistory;

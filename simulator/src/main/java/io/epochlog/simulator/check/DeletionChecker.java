@@ -4,7 +4,6 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.epoch.EpochHistory;

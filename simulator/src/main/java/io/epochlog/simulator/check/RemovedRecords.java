@@ -1,7 +1,6 @@
 package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.quarantine.QuarantineReader;

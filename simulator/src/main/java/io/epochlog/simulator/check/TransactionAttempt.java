@@ -1,6 +1,5 @@
 package io.epochlog.simulator.check;
 
-import io.epochlog.simulator.PromiseViolation;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

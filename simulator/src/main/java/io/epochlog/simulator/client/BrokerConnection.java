@@ -4,7 +4,7 @@ import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.runtime.Timer;
-import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.testkit.Simulation;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;

@@ -1,7 +1,7 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.Topic;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.Simulation;
 
 /** A simulated application that checks the answers that it gets. */

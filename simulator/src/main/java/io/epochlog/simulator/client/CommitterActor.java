@@ -1,8 +1,8 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.Topic;
-import io.epochlog.simulator.PromiseViolation;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.check.PromiseViolation;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedBroker;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the outcome of one request. */

@@ -4,8 +4,8 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
-import io.epochlog.simulator.SimulatedBroker;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 

@@ -1,7 +1,7 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.simulator.SimulatedBroker;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.Simulation;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.Topic;
-import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.TransactionAttempt;
 import io.epochlog.simulator.check.TransactionChecker;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetFetchResponseData;

@@ -1,6 +1,6 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.simulator.PromiseViolation;
+import io.epochlog.simulator.check.PromiseViolation;
 import io.epochlog.simulator.check.TransactionAttempt;
 import io.epochlog.simulator.check.TransactionChecker;
 import io.epochlog.testkit.SimulatedNode;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.simulator.PromiseViolation;
 import io.epochlog.storage.WalLogStore;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;

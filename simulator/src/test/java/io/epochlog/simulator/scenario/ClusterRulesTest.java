@@ -7,7 +7,7 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.List;
 import java.util.Objects;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.ConsumerActor;
 import io.epochlog.simulator.client.KeyedRecords;
 import io.epochlog.simulator.client.PositionValidation;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Collections;

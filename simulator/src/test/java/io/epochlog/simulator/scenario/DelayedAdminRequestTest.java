@@ -14,7 +14,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.security.Acl;
 import io.epochlog.runtime.Invariants;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.wire.EncodedRequest;
 import java.net.InetAddress;
 import java.util.List;

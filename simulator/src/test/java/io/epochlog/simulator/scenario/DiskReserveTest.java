@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.epochlog.replication.api.ReplicationSettings;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

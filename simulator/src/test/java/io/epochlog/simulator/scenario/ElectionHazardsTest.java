@@ -9,7 +9,7 @@ import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import java.util.Collections;
 import java.util.List;

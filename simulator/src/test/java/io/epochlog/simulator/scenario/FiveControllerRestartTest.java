@@ -3,8 +3,8 @@ package io.epochlog.simulator.scenario;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.simulator.ControllerLayout;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.ControllerLayout;
+import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.api.ReplicationSettings;
-import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.RetriedAppend;
+import io.epochlog.simulator.cluster.NodeSettings;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.simulator.NodeSettings;
-import io.epochlog.simulator.SimulatedBroker;
+import io.epochlog.simulator.cluster.NodeSettings;
+import io.epochlog.simulator.cluster.SimulatedBroker;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;

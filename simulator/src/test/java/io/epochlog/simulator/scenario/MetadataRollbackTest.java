@@ -1,6 +1,6 @@
 package io.epochlog.simulator.scenario;
 
-import static io.epochlog.simulator.SimulatedCluster.CONTROLLER_IDS;
+import static io.epochlog.simulator.cluster.SimulatedCluster.CONTROLLER_IDS;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -11,8 +11,8 @@ import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.ControllerLayout;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.ControllerLayout;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.List;

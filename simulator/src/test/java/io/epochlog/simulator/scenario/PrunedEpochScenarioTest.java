@@ -13,7 +13,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

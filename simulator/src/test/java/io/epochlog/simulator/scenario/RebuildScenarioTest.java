@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.ReplicationSettings;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.Collections;
 import java.util.List;

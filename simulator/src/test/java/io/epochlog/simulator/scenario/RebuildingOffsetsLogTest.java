@@ -8,7 +8,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.testkit.SimulatedDisk;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.SimulatedCluster;
 import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,6 @@
 package io.epochlog.simulator.scenario;
 
-import static io.epochlog.simulator.SimulatedCluster.CONTROLLER_IDS;
+import static io.epochlog.simulator.cluster.SimulatedCluster.CONTROLLER_IDS;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -6,7 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.simulator.SimulatedCluster;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.AppendTime;
 import io.epochlog.storage.common.ReadPriority;

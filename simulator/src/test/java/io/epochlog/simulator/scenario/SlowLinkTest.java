@@ -7,7 +7,7 @@ import static io.epochlog.simulator.scenario.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.simulator.NodeSettings;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.storage.common.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.simulator.NodeSettings;
 import io.epochlog.simulator.client.TransactionRequests;
+import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.List;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;

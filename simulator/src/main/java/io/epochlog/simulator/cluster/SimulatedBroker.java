@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.metadata.PartitionId;

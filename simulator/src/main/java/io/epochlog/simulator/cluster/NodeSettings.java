@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.client.ControllerClientSettings;
@@ -23,9 +23,9 @@ public record NodeSettings(
         ControllerSettings controller,
         RaftSettings raft,
         ControllerLayout layout) {
-    static final long DISK_CAPACITY_BYTES = 64 << 20;
+    public static final long DISK_CAPACITY_BYTES = 64 << 20;
 
-    static final List<String> DISK_THREAD_PREFIXES =
+    public static final List<String> DISK_THREAD_PREFIXES =
             List.of("wal", "segment-writer", "segment-reader", "storage", "raft", "groups", "metadata");
 
     /** For scenarios: leadership stays where it is, so that only the scenario moves it. */
@@ -62,7 +62,7 @@ public record NodeSettings(
         this(storage, replication, kafkaApi, controller, raft, ControllerLayout.THREE);
     }
 
-    static NodeSettings drawSettings(RandomGenerator random, StorageVariant variant, ControllerLayout layout) {
+    public static NodeSettings drawSettings(RandomGenerator random, StorageVariant variant, ControllerLayout layout) {
         StorageSettings storage =
                 random.nextInt(4) == 0 ? StorageSettings.TINY.withCacheBytes(16 * 1024) : StorageSettings.TINY;
         ReplicationSettings defaults = ReplicationSettings.DEFAULTS;

@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
@@ -29,7 +29,7 @@ public enum ControllerLayout {
     }
 
     /** Uses a generator of its own, so that the layout does not change a seed's other draws. */
-    static ControllerLayout drawLayout(long seed, StorageVariant variant) {
+    public static ControllerLayout drawLayout(long seed, StorageVariant variant) {
         boolean latestVersion = variant.initialFeatureVersion() == FeatureVersion.LATEST;
         return switch (new SplittableRandom(Long.reverse(seed)).nextInt(6)) {
             case 0 -> latestVersion ? FIVE : THREE;
@@ -50,7 +50,7 @@ public enum ControllerLayout {
     }
 
     /** Repeats the request for the whole run, because a restore or a recovery can return the quorum to three. */
-    void scheduleGrowth(SimulatedCluster cluster) {
+    public void scheduleGrowth(SimulatedCluster cluster) {
         if (this == GROWING) {
             Simulation simulation = cluster.getSimulation();
             simulation.scheduleMs(simulation.getRandom().nextLong(MAX_REQUEST_INTERVAL_MS), () -> {
@@ -64,7 +64,7 @@ public enum ControllerLayout {
     }
 
     /** Returns whether the quorum has grown, if it should and the feature version allows it. */
-    boolean isComplete(SimulatedCluster cluster) {
+    public boolean isComplete(SimulatedCluster cluster) {
         return this != GROWING
                 || cluster.countVoters()
                         == (cluster.getImage().getFeatureVersion() < FeatureVersion.V2 ? initialCount : finalCount);

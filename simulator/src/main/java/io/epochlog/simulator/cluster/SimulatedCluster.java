@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.controller.ControllerNode;
@@ -198,7 +198,7 @@ public final class SimulatedCluster {
         restoreControllers(backup, SimulatedDisk::restoreBlockSnapshot);
     }
 
-    void restoreControllers(
+    public void restoreControllers(
             Map<Integer, SimulatedDisk.Snapshot> backup,
             BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
         timeline.recordEvent(null, backup.isEmpty() ? "emptying all controllers" : "restoring all controllers");
@@ -337,7 +337,7 @@ public final class SimulatedCluster {
                 .sum();
     }
 
-    boolean pollUntil(BooleanSupplier condition, long timeoutMs) {
+    public boolean pollUntil(BooleanSupplier condition, long timeoutMs) {
         long deadlineMs = simulation.getNowMs() + timeoutMs;
         while (!condition.getAsBoolean()) {
             if (simulation.getNowMs() >= deadlineMs) {

@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.PartitionId;
 import org.jspecify.annotations.Nullable;

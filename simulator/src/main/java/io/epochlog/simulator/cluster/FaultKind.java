@@ -1,7 +1,7 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 /** The faults that a run can draw. Each run enables a random subset, so that rare combinations occur densely. */
-enum FaultKind {
+public enum FaultKind {
     KILL,
     /** No exit is reported, as when a container is killed. */
     KILL_WITH_WATCHDOG,
@@ -44,7 +44,7 @@ enum FaultKind {
     LOST_MANIFEST,
     EMPTIED_DISK,
     ROLLED_BACK_DISK,
-    /** Begins the run with {@link UndetectedRollbacks}. Later it reboots a host without a loss of unsynced writes. */
+    /** Begins the run with {@code UndetectedRollbacks}. Later it reboots a host without a loss of unsynced writes. */
     UNDETECTED_ROLLBACKS,
     BIT_FLIP,
     /** R14: a flipped bit on every broker at once, each in another batch. */

@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
@@ -15,7 +15,8 @@ import java.util.random.RandomGenerator;
  * @param finalizesUpgrade whether an operator raises {@code initialFeatureVersion} during the faults
  * @param segmentBytes one block gives each chunk its own segment; a large value gives indexes of many pages
  */
-record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int segmentBytes, int minPartitionCount) {
+public record StorageVariant(
+        int initialFeatureVersion, boolean finalizesUpgrade, int segmentBytes, int minPartitionCount) {
     /** The checks of these faults assume the guarantees of version 2 or later. */
     private static final List<FaultKind> LATEST_VERSION_KINDS =
             List.of(FaultKind.FORCED_ELECTION, FaultKind.CONTROLLER_RESTORE, FaultKind.DAMAGE_ON_ALL_BROKERS);
@@ -23,7 +24,7 @@ record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int s
     private static final long FINALIZE_RETRY_INTERVAL_MS = 500;
 
     /** Uses a generator of its own, so that the variant does not change a seed's other draws. */
-    static StorageVariant drawVariant(long seed, List<FaultKind> kinds) {
+    public static StorageVariant drawVariant(long seed, List<FaultKind> kinds) {
         RandomGenerator random = new SplittableRandom(~seed);
         boolean firstVersion = random.nextBoolean() && Collections.disjoint(kinds, LATEST_VERSION_KINDS);
         int segmentBytes = switch (random.nextInt(8)) {
@@ -48,7 +49,7 @@ record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int s
     }
 
     /** Runs the cluster for {@code durationMs}. The request is repeated, because it is refused while a node is down. */
-    void runWithUpgrade(SimulatedCluster cluster, long durationMs) {
+    public void runWithUpgrade(SimulatedCluster cluster, long durationMs) {
         long remainingMs = finalizesUpgrade ? durationMs * 3 / 4 : 0;
         cluster.getSimulation().runForMs(durationMs - remainingMs);
         for (; remainingMs > 0; remainingMs -= FINALIZE_RETRY_INTERVAL_MS) {
@@ -61,7 +62,7 @@ record StorageVariant(int initialFeatureVersion, boolean finalizesUpgrade, int s
     }
 
     /** Returns the name under which a run that ends at {@code finalFeatureVersion} is counted. */
-    String getCounterName(int finalFeatureVersion) {
+    public String getCounterName(int finalFeatureVersion) {
         return "runs_from_feature_version_" + initialFeatureVersion + "_to_" + finalFeatureVersion;
     }
 }

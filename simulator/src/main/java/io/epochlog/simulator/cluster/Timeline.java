@@ -1,4 +1,4 @@
-package io.epochlog.simulator;
+package io.epochlog.simulator.cluster;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.testkit.Simulation;
