@@ -1,11 +1,19 @@
 package io.epochlog.cli;
 
 import io.epochlog.cli.bench.BenchCommand;
-import io.epochlog.cli.operator.BrokerCommand;
-import io.epochlog.cli.operator.PartitionCommand;
-import io.epochlog.cli.operator.QuarantineCommand;
-import io.epochlog.cli.operator.ReassignmentCommand;
-import io.epochlog.cli.operator.TransactionCommand;
+import io.epochlog.cli.broker.BrokerCommand;
+import io.epochlog.cli.cluster.ClusterCommand;
+import io.epochlog.cli.consume.ConsumeCommand;
+import io.epochlog.cli.group.GroupCommand;
+import io.epochlog.cli.log.LogDumpCommand;
+import io.epochlog.cli.partition.PartitionCommand;
+import io.epochlog.cli.produce.ProduceCommand;
+import io.epochlog.cli.quarantine.QuarantineCommand;
+import io.epochlog.cli.reassignment.ReassignmentCommand;
+import io.epochlog.cli.security.AclCommand;
+import io.epochlog.cli.security.UserCommand;
+import io.epochlog.cli.topic.TopicCommand;
+import io.epochlog.cli.transaction.TransactionCommand;
 import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;

@@ -1,5 +1,8 @@
 package io.epochlog.cli;
 
+import io.epochlog.cli.common.ConnectionOptions;
+import io.epochlog.cli.common.DurationConverter;
+import io.epochlog.cli.common.ErrorReporter;
 import java.time.Duration;
 import picocli.CommandLine;
 

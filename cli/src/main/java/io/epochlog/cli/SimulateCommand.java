@@ -2,6 +2,7 @@ package io.epochlog.cli;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
+import io.epochlog.cli.common.OutputOptions;
 import io.epochlog.simulator.Campaign;
 import io.epochlog.simulator.SeedResult;
 import java.io.PrintWriter;

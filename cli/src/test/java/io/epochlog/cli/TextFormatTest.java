@@ -3,6 +3,9 @@ package io.epochlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.cli.common.Table;
+import io.epochlog.cli.consume.RecordPrinter;
+import io.epochlog.cli.produce.LineReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

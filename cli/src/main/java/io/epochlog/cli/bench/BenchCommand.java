@@ -11,7 +11,7 @@ import io.epochlog.bench.cluster.SystemKind;
 import io.epochlog.bench.report.BenchReport;
 import io.epochlog.bench.report.TextReport;
 import io.epochlog.bench.workload.Workload;
-import io.epochlog.cli.OutputOptions;
+import io.epochlog.cli.common.OutputOptions;
 import io.epochlog.launcher.ClusterSecurity;
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.EpochlogProgram;

@@ -7,7 +7,7 @@ import io.epochlog.bench.compare.ComparisonRunner;
 import io.epochlog.bench.compare.Contender;
 import io.epochlog.bench.compare.HtmlReport;
 import io.epochlog.bench.workload.Workload;
-import io.epochlog.cli.OutputOptions;
+import io.epochlog.cli.common.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

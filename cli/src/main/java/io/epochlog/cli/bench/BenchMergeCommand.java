@@ -2,7 +2,7 @@ package io.epochlog.cli.bench;
 
 import io.epochlog.bench.ShardFiles;
 import io.epochlog.bench.cluster.TopicAdmin;
-import io.epochlog.cli.OutputOptions;
+import io.epochlog.cli.common.OutputOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

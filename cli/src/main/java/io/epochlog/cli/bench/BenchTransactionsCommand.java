@@ -5,7 +5,7 @@ import io.epochlog.bench.cluster.CpuAffinity;
 import io.epochlog.bench.cluster.SystemKind;
 import io.epochlog.bench.transaction.TransactionLoad;
 import io.epochlog.bench.transaction.TransactionReport;
-import io.epochlog.cli.OutputOptions;
+import io.epochlog.cli.common.OutputOptions;
 import io.epochlog.launcher.ClusterSpec;
 import java.util.ArrayList;
 import java.util.List;

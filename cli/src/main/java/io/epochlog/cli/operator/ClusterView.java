@@ -1,8 +1,8 @@
 package io.epochlog.cli.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.epochlog.cli.CommandException;
-import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -29,8 +29,8 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Typed operator requests to a cluster, whose brokers are listed once, when the view is created. */
-final class ClusterView {
-    static final String STALE_METADATA_MESSAGE =
+public final class ClusterView {
+    public static final String STALE_METADATA_MESSAGE =
             "no controller answered the bootstrap broker, so its metadata may be stale";
 
     private static final int MAX_PARTITIONS_PER_REQUEST = 500;
@@ -48,7 +48,7 @@ final class ClusterView {
     }
 
     /** Connects, runs {@code action} and disconnects. */
-    static <T> T queryCluster(ConnectionOptions connection, Function<ClusterView, T> action) {
+    public static <T> T queryCluster(ConnectionOptions connection, Function<ClusterView, T> action) {
         List<Endpoint> bootstrapBrokers = connection.checkReachable().stream()
                 .map(ClusterView::parseEndpoint)
                 .toList();
@@ -58,7 +58,7 @@ final class ClusterView {
     }
 
     /** Uses the first of {@code bootstrapBrokers} that answers. */
-    static ClusterView connect(OperatorTransport transport, List<Endpoint> bootstrapBrokers) {
+    public static ClusterView connect(OperatorTransport transport, List<Endpoint> bootstrapBrokers) {
         Set<String> failures = new LinkedHashSet<>();
         for (Endpoint broker : bootstrapBrokers) {
             try {
@@ -76,21 +76,21 @@ final class ClusterView {
     }
 
     /** Returns false if no controller confirmed the metadata, which may then be stale. */
-    boolean isMetadataCurrent() {
+    public boolean isMetadataCurrent() {
         return cluster.imageCurrent();
     }
 
-    void requireCurrentMetadata() {
+    public void requireCurrentMetadata() {
         if (!isMetadataCurrent()) {
             throw new CommandException(STALE_METADATA_MESSAGE);
         }
     }
 
-    List<BrokerState> getBrokers() {
+    public List<BrokerState> getBrokers() {
         return cluster.brokers();
     }
 
-    List<Integer> fetchSlowBrokerIds() {
+    public List<Integer> fetchSlowBrokerIds() {
         try {
             return castResponse(
                             sendToAnyBroker(new OperatorRequest.ListSlowBrokers()), OperatorResponse.SlowBrokers.class)
@@ -102,26 +102,25 @@ final class ClusterView {
         }
     }
 
-    BrokerState getBroker(int brokerId) {
+    public BrokerState getBroker(int brokerId) {
         return getBrokers().stream()
                 .filter(broker -> broker.identity().brokerId() == brokerId)
                 .findFirst()
                 .orElseThrow(() -> new CommandException("broker " + brokerId + " is not registered"));
     }
 
-    boolean isLive(BrokerIncarnation member) {
+    public boolean isLive(BrokerIncarnation member) {
         return getBrokers().stream()
                 .anyMatch(broker -> broker.live() && broker.identity().equals(member));
     }
 
-    Topic fetchTopic(String name) {
+    public Topic fetchTopic(String name) {
         return castResponse(describeTopic(name), OperatorResponse.TopicState.class)
                 .topic();
     }
 
     /** Returns null only if metadata that a controller confirmed lacks the topic. */
-    @Nullable
-    Topic findTopic(String name) {
+    public @Nullable Topic findTopic(String name) {
         OperatorResponse response = describeTopic(name);
         // A failure has no error code.
         return response.equals(new OperatorResponse.Failure(
@@ -131,7 +130,7 @@ final class ClusterView {
     }
 
     /** Returns whether metadata that a controller confirmed lacks the ID of {@code topic}. */
-    boolean isDeleted(Topic topic) {
+    public boolean isDeleted(Topic topic) {
         // Stale metadata can hold an earlier topic of that name, so the lookup is repeated after a confirmation.
         return !hasTopicId(topic)
                 && castResponse(sendToAnyBroker(new OperatorRequest.DescribeCluster()), OperatorResponse.Cluster.class)
@@ -148,7 +147,7 @@ final class ClusterView {
      * Visits the topics in {@code names}, which must exist. If {@code names} is empty, it visits all topics, and ignores the
      * {@link CommandException} of one that has been deleted.
      */
-    void visitTopics(List<String> names, Consumer<Topic> visitor) {
+    public void visitTopics(List<String> names, Consumer<Topic> visitor) {
         if (!names.isEmpty()) {
             new LinkedHashSet<>(names).forEach(name -> visitor.accept(fetchTopic(name)));
             return;
@@ -183,7 +182,7 @@ final class ClusterView {
     }
 
     /** Returns the offset gaps of each of a topic's partitions. */
-    IntFunction<OffsetGaps> fetchGaps(String topicName) {
+    public IntFunction<OffsetGaps> fetchGaps(String topicName) {
         Map<Integer, OffsetGaps> gapsByPartition = castResponse(
                         sendToAnyBroker(new OperatorRequest.DescribeGaps(topicName)), OperatorResponse.TopicGaps.class)
                 .gapsByPartition();
@@ -191,14 +190,14 @@ final class ClusterView {
     }
 
     /** Fails if no controller is active within {@code timeoutMs}. */
-    OperatorResponse.Controllers fetchControllers(int timeoutMs) {
+    public OperatorResponse.Controllers fetchControllers(int timeoutMs) {
         return castResponse(
                 transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeControllers(timeoutMs)),
                 OperatorResponse.Controllers.class);
     }
 
     /** Returns the current state of every topic that still exists, the internal one included. */
-    List<Topic> fetchAllTopics() {
+    public List<Topic> fetchAllTopics() {
         return getTopicNames().stream()
                 .map(this::findTopic)
                 .filter(Objects::nonNull)
@@ -206,12 +205,12 @@ final class ClusterView {
     }
 
     /** Like {@link #fetchAllTopics}, but fails unless a controller confirmed the metadata. */
-    List<Topic> fetchConfirmedTopics() {
+    public List<Topic> fetchConfirmedTopics() {
         requireCurrentMetadata();
         return fetchAllTopics();
     }
 
-    int fetchFeatureVersion() {
+    public int fetchFeatureVersion() {
         return castResponse(
                         transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeFeatureVersion()),
                         OperatorResponse.ClusterVersion.class)
@@ -223,13 +222,12 @@ final class ClusterView {
     }
 
     /** Sends a request that the controller executes, and throws its error. */
-    void executeRequest(OperatorRequest request) {
+    public void executeRequest(OperatorRequest request) {
         castResponse(transport.sendRequest(bootstrapBroker, request), OperatorResponse.Success.class);
     }
 
     /** Returns null if the broker is down or does not answer; {@link #getFailure} then says why. */
-    @Nullable
-    OperatorResponse askBroker(int brokerId, OperatorRequest request) {
+    public @Nullable OperatorResponse askBroker(int brokerId, OperatorRequest request) {
         if (failuresByBrokerId.containsKey(brokerId)) {
             return null;
         }
@@ -245,13 +243,12 @@ final class ClusterView {
         return null;
     }
 
-    @Nullable
-    String getFailure(int brokerId) {
+    public @Nullable String getFailure(int brokerId) {
         return failuresByBrokerId.get(brokerId);
     }
 
     /** Returns, for each of {@code partitionIndexes}, the replicas that their brokers reported, by broker ID. */
-    Map<Integer, Map<Integer, ReplicaState>> fetchReplicas(Topic topic, List<Integer> partitionIndexes) {
+    public Map<Integer, Map<Integer, ReplicaState>> fetchReplicas(Topic topic, List<Integer> partitionIndexes) {
         Map<Integer, Map<Integer, ReplicaState>> replicasByPartition = new TreeMap<>();
         Map<Integer, List<PartitionId>> partitionsByBrokerId = new TreeMap<>();
         for (int index : partitionIndexes) {
@@ -279,7 +276,7 @@ final class ClusterView {
     }
 
     /** Returns {@code partitionIndex} after checking that it exists, or all indexes if it is null. */
-    static List<Integer> selectPartitions(Topic topic, @Nullable Integer partitionIndex) {
+    public static List<Integer> selectPartitions(Topic topic, @Nullable Integer partitionIndex) {
         int partitionCount = topic.partitions().size();
         if (partitionIndex == null) {
             return IntStream.range(0, partitionCount).boxed().toList();

@@ -1,7 +1,7 @@
 package io.epochlog.cli.operator;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.epochlog.cli.CommandException;
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.launcher.Polling;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.Topic;
@@ -26,7 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Fetches and appends whole batches with their producer fields, which the stock clients hide. Follows leader changes. */
-final class LeaderClient implements RestoreTarget {
+public final class LeaderClient implements RestoreTarget {
     /** Fetch and Produce name the topic by ID from this version on, so a recreated topic is never written to. */
     private static final int REQUEST_VERSION = 13;
 
@@ -41,7 +41,7 @@ final class LeaderClient implements RestoreTarget {
     private Topic topic;
     private String lastFailure = "";
 
-    LeaderClient(ClusterView cluster, OperatorClient client, Duration timeout, Topic topic, int partitionIndex) {
+    public LeaderClient(ClusterView cluster, OperatorClient client, Duration timeout, Topic topic, int partitionIndex) {
         this.cluster = cluster;
         this.client = client;
         this.timeout = timeout;
@@ -98,7 +98,7 @@ final class LeaderClient implements RestoreTarget {
         });
     }
 
-    List<DescribeProducersResponseData.ProducerState> listOpenTransactions() {
+    public List<DescribeProducersResponseData.ProducerState> listOpenTransactions() {
         var request = new DescribeProducersRequestData();
         request.topics()
                 .add(new DescribeProducersRequestData.TopicRequest()
@@ -115,7 +115,7 @@ final class LeaderClient implements RestoreTarget {
         });
     }
 
-    void endTransaction(long producerId, int producerEpoch, boolean committed) {
+    public void endTransaction(long producerId, int producerEpoch, boolean committed) {
         var marker = new WriteTxnMarkersRequestData.WritableTxnMarker()
                 .setProducerId(producerId)
                 .setProducerEpoch((short) producerEpoch)

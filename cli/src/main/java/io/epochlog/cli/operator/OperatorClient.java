@@ -1,6 +1,6 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.cli.CommandException;
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -32,7 +32,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * A blocking client of the {@link OperatorProtocol}, for one thread. It uses the network layer of Kafka's client, so the
  * usual TLS and SASL settings apply. A request is never resent.
  */
-final class OperatorClient implements OperatorTransport, AutoCloseable {
+public final class OperatorClient implements OperatorTransport, AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
     private static final long POLL_INTERVAL_MS = 50;
@@ -42,7 +42,7 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
     private final Duration timeout;
     private int correlationId;
 
-    OperatorClient(Properties clientProperties, Duration timeout) {
+    public OperatorClient(Properties clientProperties, Duration timeout) {
         this.timeout = timeout;
         // The SASL requests take their client ID from the settings.
         Map<Object, Object> settings = new HashMap<>(clientProperties);
@@ -108,7 +108,7 @@ final class OperatorClient implements OperatorTransport, AutoCloseable {
         metrics.close();
     }
 
-    static String formatAddress(Endpoint endpoint) {
+    public static String formatAddress(Endpoint endpoint) {
         return org.apache.kafka.common.utils.Utils.formatAddress(endpoint.host(), endpoint.port());
     }
 

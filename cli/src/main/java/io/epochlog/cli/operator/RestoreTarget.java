@@ -3,7 +3,7 @@ package io.epochlog.cli.operator;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** The log that quarantined records return to. Both methods throw a {@code CommandException} if the leader does not answer. */
-interface RestoreTarget {
+public interface RestoreTarget {
     /** Returns at least one committed batch, from the first record at or after {@code offset}. */
     MemoryRecords fetchBatches(long offset);
 

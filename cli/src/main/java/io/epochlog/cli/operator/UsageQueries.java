@@ -1,7 +1,7 @@
 package io.epochlog.cli.operator;
 
-import io.epochlog.cli.CommandException;
-import io.epochlog.cli.ConnectionOptions;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.BrokerState;

@@ -1,0 +1,126 @@
+package io.epochlog.cli.broker;
+
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.ConnectionOptions;
+import io.epochlog.cli.common.OutputOptions;
+import io.epochlog.cli.common.Table;
+import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.cli.operator.OperatorClient;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.BrokerState;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Groups the commands that act on brokers. */
+@Command(
+        name = "broker",
+        description = "List, drain and decommission brokers, and declare their data lost.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            BrokerCommand.ListCommand.class,
+            BrokerAwaitSafeStopCommand.class,
+            BrokerDrainCommand.class,
+            BrokerDecommissionCommand.class,
+            BrokerCommand.DeclareLostCommand.class,
+            BrokerDeclareStoppedCommand.class
+        })
+public final class BrokerCommand {
+    record BrokerRow(
+            int id,
+            long incarnation,
+            boolean live,
+            boolean draining,
+            boolean slow,
+            String address,
+            String rack,
+            String machine) {
+        static BrokerRow describeBroker(BrokerState broker, boolean slow) {
+            BrokerProfile profile = broker.profile();
+            return new BrokerRow(
+                    broker.identity().brokerId(),
+                    broker.identity().incarnation(),
+                    broker.live(),
+                    broker.draining(),
+                    slow,
+                    OperatorClient.formatAddress(profile.kafkaEndpoint()),
+                    profile.rack(),
+                    profile.machine());
+        }
+
+        String formatState() {
+            return !live ? "down" : draining ? "draining" : slow ? "slow" : "live";
+        }
+    }
+
+    @Command(name = "list", description = "List the registered brokers.")
+    static final class ListCommand implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Mixin
+        ConnectionOptions connection;
+
+        @Mixin
+        OutputOptions output;
+
+        @Override
+        public void run() {
+            List<BrokerRow> rows = ClusterView.queryCluster(connection, cluster -> {
+                if (!cluster.isMetadataCurrent()) {
+                    command.commandLine()
+                            .getErr()
+                            .println("warning: no controller answered, so the states may be stale");
+                }
+                List<Integer> slowBrokerIds = cluster.fetchSlowBrokerIds();
+                return cluster.getBrokers().stream()
+                        .map(broker -> BrokerRow.describeBroker(
+                                broker, slowBrokerIds.contains(broker.identity().brokerId())))
+                        .toList();
+            });
+            Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE");
+            rows.forEach(row -> table.addRow(
+                    row.id(), row.incarnation(), row.formatState(), row.address(), row.rack(), row.machine()));
+            output.print(rows, () -> table);
+        }
+    }
+
+    @Command(
+            name = "declare-lost",
+            description =
+                    "Declare that a stopped broker's disk is gone for good, so that recovery elections no longer wait for it.")
+    static final class DeclareLostCommand implements Runnable {
+        @Mixin
+        ConnectionOptions connection;
+
+        @Mixin
+        OutputOptions output;
+
+        @Parameters(paramLabel = "ID", description = "Broker ID.")
+        int brokerId;
+
+        @Option(
+                names = "--accept-data-loss",
+                required = true,
+                description = "Confirm that records which only this broker still holds may be lost.")
+        boolean isDataLossAccepted;
+
+        @Override
+        public void run() {
+            if (!isDataLossAccepted) {
+                throw new CommandException("nothing was changed, because --accept-data-loss is false");
+            }
+            BrokerRow row = ClusterView.queryCluster(connection, cluster -> {
+                BrokerState broker = cluster.getBroker(brokerId);
+                cluster.executeRequest(new OperatorRequest.DeclareLost(broker.identity()));
+                return BrokerRow.describeBroker(broker, false);
+            });
+            output.print(row, () -> "Declared incarnation " + row.incarnation() + " of broker " + row.id() + " lost.");
+        }
+    }
+}

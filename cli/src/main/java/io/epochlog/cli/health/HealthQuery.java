@@ -1,0 +1,95 @@
+package io.epochlog.cli.health;
+
+import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.launcher.ClusterHealth;
+import io.epochlog.launcher.ClusterMetadata;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/**
+ * Collects one {@link HealthReport}. It uses operator requests, because Kafka's Metadata omits the topics that the caller's
+ * ACLs hide. A broker that does not answer counts as down: controllers do not watch its Kafka port, and none may be active.
+ */
+public final class HealthQuery {
+    private final ClusterView view;
+    private final Set<BrokerIncarnation> liveBrokers = new HashSet<>();
+
+    private final Set<TopicPartition> refusingPartitions = new HashSet<>();
+    private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
+
+    public HealthQuery(ClusterView view) {
+        this.view = view;
+    }
+
+    public HealthReport fetchReport(Duration timeout) {
+        ControllerHealth controllers = ControllerHealth.fetchHealth(view, timeout);
+        WritablePartitions writable = new WritablePartitions(view, view.fetchAllTopics());
+        for (BrokerState broker : view.getBrokers()) {
+            if (writable.isReachable(broker.identity())
+                    && (controllers.activeId() != null || writable.hasAnswered(broker.identity()))) {
+                liveBrokers.add(broker.identity());
+            }
+        }
+        ClusterMetadata metadata = new ClusterMetadata(
+                liveBrokers.stream()
+                        .map(broker -> createNode(broker.brokerId()))
+                        .toList(),
+                writable.getRemainingTopics().stream()
+                        .map(topic -> describeTopic(topic, controllers, writable))
+                        .toList());
+        liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
+        controllers.declaredLostBrokerIds().forEach(awaitedBrokerIds::remove);
+        ClusterHealth cluster =
+                ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
+        List<Integer> slowBrokerIds =
+                cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
+        return new HealthReport(
+                controllers.hasFailure() ? cluster.markDegraded() : cluster,
+                slowBrokerIds,
+                List.copyOf(awaitedBrokerIds),
+                controllers);
+    }
+
+    private TopicDescription describeTopic(Topic topic, ControllerHealth controllers, WritablePartitions writable) {
+        List<TopicPartitionInfo> partitions = new ArrayList<>();
+        for (PartitionState state : topic.partitions()) {
+            int index = partitions.size();
+            List<Node> isr = state.isr().stream()
+                    .filter(liveBrokers::contains)
+                    .map(member -> createNode(member.brokerId()))
+                    .toList();
+            long appendingCount = isr.stream()
+                    .filter(node -> !controllers.diskFullBrokerIds().contains(node.id()))
+                    .count();
+            if (appendingCount < topic.config().getMinInSyncReplicas() || writable.isRefusing(topic, index)) {
+                refusingPartitions.add(new TopicPartition(topic.name(), index));
+            }
+            BrokerIncarnation leader = state.leader();
+            if (leader == null) {
+                awaitedBrokerIds.addAll(state.replicas());
+            }
+            partitions.add(new TopicPartitionInfo(
+                    index,
+                    leader != null && liveBrokers.contains(leader) ? createNode(leader.brokerId()) : null,
+                    state.replicas().stream().map(HealthQuery::createNode).toList(),
+                    isr));
+        }
+        return new TopicDescription(topic.name(), topic.isInternal(), partitions);
+    }
+
+    private static Node createNode(int brokerId) {
+        return new Node(brokerId, "", -1);
+    }
+}

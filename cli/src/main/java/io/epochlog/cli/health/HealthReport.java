@@ -1,0 +1,59 @@
+package io.epochlog.cli.health;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.common.ConnectionOptions;
+import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.launcher.ClusterHealth;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/**
+ * The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded.
+ *
+ * @param awaitedBrokers the brokers that are down, are not declared lost, and hold a replica of a partition without a leader
+ */
+public record HealthReport(
+        @JsonUnwrapped ClusterHealth cluster,
+        List<Integer> slowBrokers,
+        List<Integer> awaitedBrokers,
+        ControllerHealth controllers) {
+    public static HealthReport fetchReport(ConnectionOptions connection) {
+        try {
+            return ClusterView.queryCluster(
+                    connection, view -> new HealthQuery(view).fetchReport(connection.getTimeout()));
+        } catch (CommandException | AuthorizationException e) {
+            return createUnreachable(e);
+        }
+    }
+
+    public static HealthReport createUnreachable(Exception failure) {
+        ClusterHealth cluster = ClusterHealth.createUnreachable(
+                failure instanceof ExecutionException
+                        ? Objects.requireNonNullElse(failure.getCause(), failure)
+                        : failure);
+        return new HealthReport(cluster, List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
+    }
+
+    /** Adds the command that ends the wait for each awaited broker. {@code connectionArguments} are as a shell reads them. */
+    public String formatWithCommands(String connectionArguments) {
+        StringBuilder text = new StringBuilder(formatSummary());
+        if (!awaitedBrokers.isEmpty()) {
+            text.append("\nStart the brokers that elections wait for. Only if a broker's disk is gone for good, run:");
+        }
+        for (int brokerId : awaitedBrokers) {
+            text.append("\n  epochlog broker declare-lost " + brokerId + " --accept-data-loss " + connectionArguments);
+        }
+        return text.toString();
+    }
+
+    public String formatSummary() {
+        return cluster.hasResult()
+                ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)
+                        + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
+                        + "\n" + controllers.formatSummary()
+                : cluster.formatSummary();
+    }
+}

@@ -1,0 +1,264 @@
+package io.epochlog.cli.quarantine;
+
+import io.epochlog.cli.operator.RestoreTarget;
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGap;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Decides which removed records of one partition the log needs, and appends those. Quarantined files also hold records that
+ * were never acknowledged, and that their producer has therefore sent again.
+ */
+final class RestorePlan {
+    private final PartitionQuarantine quarantine;
+    private final RestoreTarget target;
+
+    /** The indexes of the records to append, for each batch that has any, in append order. */
+    private final NavigableMap<RemovedBatch, BitSet> missingRecords =
+            new TreeMap<>(Comparator.comparing(RemovedBatch::position));
+
+    private final Map<Status, Long> recordCounts = new EnumMap<>(Status.class);
+    private final Map<Long, List<RecordIdentity>> restoredRecordsByProducerId = new HashMap<>();
+    /** The contents that an earlier run restored from a file that is not available now. */
+    private final Set<UUID> unattributedContentHashes = new HashSet<>();
+
+    private final Map<LogPosition, List<RecordCopies>> copiesByPosition = new HashMap<>();
+    private final RetryIndex retries = new RetryIndex();
+
+    /** The hashes of the removed records' keys that producers have written since the first divergence, on a compacted topic. */
+    private final Set<Long> rewrittenKeyHashes = new HashSet<>();
+
+    /** The offset from which the scan has found every record. Compaction may have removed a retry below it. */
+    private long compactedEndOffset;
+
+    enum Status {
+        /** To be appended. */
+        MISSING,
+        /** Appended by an earlier run. */
+        RESTORED,
+        /** Its producer sent it again, and that copy is in the log or is restored instead. */
+        RETRIED,
+        /** An operator had deleted it before the election. */
+        DELETED,
+        /** Its transaction was aborted, or no file holds its commit marker. */
+        UNCOMMITTED,
+        /**
+         * No forced election removed it, a second copy may have been deleted or compacted, it would supersede a newer record of its
+         * key, or an equal record was restored from a file that is not available.
+         */
+        UNCERTAIN
+    }
+
+    /** Reads the log from the first divergence to its end. */
+    RestorePlan(PartitionQuarantine quarantine, RestoreTarget target, boolean compacted, boolean includesUncertain) {
+        this.quarantine = quarantine;
+        this.target = target;
+        // An aborted batch is no copy of an equal committed one, so it is not compared.
+        List<RemovedBatch> batches = new ArrayList<>();
+        for (RemovedBatch batch : quarantine.listBatches()) {
+            if (batch.outcome() == RemovedBatch.Outcome.COMMITTED) {
+                batches.add(batch);
+            } else {
+                recordCounts.merge(Status.UNCOMMITTED, (long) batch.recordCount(), Long::sum);
+            }
+        }
+        scanLog(batches, compacted);
+        // Producers' batches newest first, so that a retry is known before its original. Batches that a further
+        // election
+        // removed after their restore come last, because their positions do not show the original order.
+        List<RemovedBatch> orderedBatches = Stream.concat(
+                        batches.reversed().stream().filter(batch -> !batch.isRestoredCopy()),
+                        batches.stream().filter(RemovedBatch::isRestoredCopy))
+                .toList();
+        findCopies(orderedBatches);
+        orderedBatches.stream()
+                .sorted(Comparator.comparing(this::isUncertain))
+                .forEachOrdered(batch -> classifyRecords(batch, includesUncertain));
+    }
+
+    long countRecords(Status status) {
+        return recordCounts.getOrDefault(status, 0L);
+    }
+
+    /** Appends in the original order. Each run of batches from one file takes one pass over that file. */
+    void appendMissingRecords() throws IOException {
+        Deque<RemovedBatch> remainingBatches = new ArrayDeque<>(missingRecords.keySet());
+        while (!remainingBatches.isEmpty()) {
+            RemovedBatch first = remainingBatches.getFirst();
+            first.file().visitBatches(bytes -> {
+                RemovedBatch next = remainingBatches.peekFirst();
+                if (next != null
+                        && next.position().equals(RemovedBatch.readPosition(bytes))
+                        && next.restoreProducerId() == RecordIdentity.deriveRestoreProducerId(bytes)) {
+                    target.appendBatch(RestoredBatches.createBatch(
+                            bytes, Objects.requireNonNull(missingRecords.get(next)), next.restoreProducerId()));
+                    remainingBatches.removeFirst();
+                }
+            });
+            if (first.equals(remainingBatches.peekFirst())) {
+                throw new IOException(first.file().getLocation() + " no longer holds the batch at " + first.position());
+            }
+        }
+    }
+
+    private void scanLog(List<RemovedBatch> batches, boolean compacted) {
+        Set<Long> producerIds =
+                batches.stream().map(RemovedBatch::restoreProducerId).collect(Collectors.toSet());
+        Set<Long> originalProducerIds =
+                batches.stream().map(RemovedBatch::producerId).collect(Collectors.toSet());
+        Set<UUID> contentHashes = batches.stream()
+                .flatMap(batch -> batch.identities().stream())
+                .map(RecordIdentity::contentHash)
+                .collect(Collectors.toSet());
+        Set<Long> keyHashes = batches.stream()
+                .flatMap(batch -> batch.identities().stream())
+                .map(RecordIdentity::keyHash)
+                .collect(Collectors.toSet());
+        ReplicaState log = quarantine.getLeaderLog();
+        long offset = Math.max(
+                log.logStartOffset(),
+                batches.stream().mapToLong(RemovedBatch::divergenceOffset).reduce(log.logEndOffset(), Math::min));
+        while (quarantine.getGaps().skipForward(offset) < log.logEndOffset()) {
+            for (RecordBatch batch : target.fetchBatches(offset).batches()) {
+                if (producerIds.contains(batch.producerId())) {
+                    restoredRecordsByProducerId.put(batch.producerId(), RecordIdentity.listIdentities(batch));
+                } else if (RecordIdentity.isRestoreProducerId(batch.producerId())) {
+                    RecordIdentity.listIdentities(batch).stream()
+                            .map(RecordIdentity::contentHash)
+                            .filter(contentHashes::contains)
+                            .forEach(unattributedContentHashes::add);
+                } else if (batch.hasProducerId() && originalProducerIds.contains(batch.producerId())) {
+                    RecordIdentity.listIdentities(batch).stream()
+                            .filter(identity -> contentHashes.contains(identity.contentHash()))
+                            .forEach(retries::addRecord);
+                }
+                if (compacted && !RecordIdentity.isRestoreProducerId(batch.producerId())) {
+                    RecordIdentity.listIdentities(batch).stream()
+                            .map(RecordIdentity::keyHash)
+                            .filter(keyHashes::contains)
+                            .forEach(rewrittenKeyHashes::add);
+                }
+                recordCompactedOffsets(offset, batch);
+                offset = batch.nextOffset();
+            }
+        }
+    }
+
+    /** {@code batch} is the first that the log returned from {@code offset} on. */
+    private void recordCompactedOffsets(long offset, RecordBatch batch) {
+        if (batch.countOrNull() < batch.nextOffset() - batch.baseOffset()) {
+            compactedEndOffset = batch.nextOffset();
+        } else if (quarantine.getGaps().skipForward(offset) < batch.baseOffset()) {
+            compactedEndOffset = batch.baseOffset();
+        }
+    }
+
+    private void findCopies(List<RemovedBatch> orderedBatches) {
+        Map<Long, RemovedBatch> sourcesByProducerId = new HashMap<>();
+        for (RemovedBatch batch : orderedBatches) {
+            RemovedBatch source = sourcesByProducerId.putIfAbsent(batch.restoreProducerId(), batch);
+            List<RecordCopies> copies = source != null && batch.isRestoredCopy()
+                    ? matchRestoredRecords(source, batch.identities())
+                    : batch.identities().reversed().stream()
+                            .map(retries::addOriginal)
+                            .toList()
+                            .reversed();
+            copiesByPosition.put(batch.position(), copies);
+            for (int index = 0; index < copies.size(); index++) {
+                copies.get(index).deleted |= isDeleted(batch, index);
+            }
+        }
+        restoredRecordsByProducerId.forEach((producerId, records) -> matchRestoredRecords(
+                        Objects.requireNonNull(sourcesByProducerId.get(producerId)), records)
+                .forEach(copies -> copies.restored = true));
+    }
+
+    /** A run omits only records that have another copy or were deleted, so of several equal records the others match first. */
+    private List<RecordCopies> matchRestoredRecords(RemovedBatch source, List<RecordIdentity> restoredRecords) {
+        Map<Content, Deque<RecordCopies>> candidates = new HashMap<>();
+        for (int index = 0; index < source.recordCount(); index++) {
+            RecordCopies copies = getCopies(source, index);
+            Deque<RecordCopies> equalRecords =
+                    candidates.computeIfAbsent(new Content(source.identities().get(index)), _ -> new ArrayDeque<>());
+            if (copies.attemptCount > 1 || copies.stored || copies.deleted) {
+                equalRecords.addLast(copies);
+            } else {
+                equalRecords.addFirst(copies);
+            }
+        }
+        return restoredRecords.stream()
+                .map(record -> candidates.getOrDefault(new Content(record), new ArrayDeque<>()))
+                .map(equalRecords -> equalRecords.isEmpty() ? new RecordCopies() : equalRecords.removeFirst())
+                .toList();
+    }
+
+    private RecordCopies getCopies(RemovedBatch batch, int index) {
+        return Objects.requireNonNull(copiesByPosition.get(batch.position())).get(index);
+    }
+
+    private boolean isDeleted(RemovedBatch batch, int index) {
+        OffsetGap gap = quarantine.findGap(batch.position());
+        return gap != null && batch.identities().get(index).offset() < gap.deletedOffset();
+    }
+
+    private boolean isUncertain(RemovedBatch batch) {
+        return quarantine.findGap(batch.position()) == null
+                || Math.max(quarantine.getLeaderLog().logStartOffset(), compactedEndOffset)
+                        > quarantine.getGaps().skipForward(batch.divergenceOffset());
+    }
+
+    private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
+        boolean isBatchUncertain = isUncertain(batch);
+        for (int index = 0; index < batch.recordCount(); index++) {
+            RecordCopies copies = getCopies(batch, index);
+            boolean mayBeRestored = batch.producerId() >= 0
+                    && unattributedContentHashes.contains(
+                            batch.identities().get(index).contentHash());
+            boolean maySupersedeNewerRecord =
+                    rewrittenKeyHashes.contains(batch.identities().get(index).keyHash());
+            Status status;
+            if (isDeleted(batch, index)) {
+                status = Status.DELETED;
+            } else if (copies.stored || copies.deleted || copies.planned) {
+                status = Status.RETRIED;
+            } else if (copies.restored) {
+                status = Status.RESTORED;
+            } else if (restoredRecordsByProducerId.containsKey(batch.restoreProducerId())) {
+                // The run that restored the batch's other records found another copy of this one.
+                status = Status.RETRIED;
+            } else if ((isBatchUncertain || mayBeRestored || maySupersedeNewerRecord) && !includesUncertain) {
+                status = Status.UNCERTAIN;
+            } else {
+                status = Status.MISSING;
+                missingRecords.computeIfAbsent(batch, _ -> new BitSet()).set(index);
+            }
+            copies.planned |= status != Status.RETRIED;
+            recordCounts.merge(status, 1L, Long::sum);
+        }
+    }
+
+    private record Content(UUID hash, long timestampMs) {
+        Content(RecordIdentity record) {
+            this(record.contentHash(), record.timestampMs());
+        }
+    }
+}

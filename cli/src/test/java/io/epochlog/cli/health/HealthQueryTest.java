@@ -1,0 +1,83 @@
+package io.epochlog.cli.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.cli.InMemoryCluster;
+import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.network.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HealthQueryTest {
+    private final InMemoryCluster cluster = new InMemoryCluster();
+
+    @Test
+    void namesFailedReplicaOfLeaderlessPartition() {
+        HealthReport report = fetchReportWithoutFirstBroker();
+
+        assertThat(report.formatSummary()).contains("brokers that elections wait for (1): 1");
+        assertThat(report.formatWithCommands("--bootstrap-server host:2"))
+                .endsWith("\n  epochlog broker declare-lost 1 --accept-data-loss --bootstrap-server host:2");
+    }
+
+    @Test
+    void omitsReplicaThatIsDeclaredLost() {
+        cluster.declaredLostBrokerIds = List.of(1);
+
+        HealthReport report = fetchReportWithoutFirstBroker();
+
+        assertThat(report.awaitedBrokers()).isEmpty();
+        assertThat(report.formatWithCommands("--bootstrap-server host:2"))
+                .doesNotContain("declare-lost", "elections wait for");
+    }
+
+    @Test
+    void failedQueryIsNotReportedAsNoSlowBroker() {
+        ClusterView view = cluster.connectView();
+        cluster.unreachableBrokerIds.addAll(cluster.logs.keySet());
+
+        assertThatThrownBy(view::fetchSlowBrokerIds).hasMessageContaining("no answer");
+    }
+
+    private HealthReport fetchReportWithoutFirstBroker() {
+        ClusterView view = ClusterView.connect(
+                (broker, request) -> failFirstBroker(cluster.sendRequest(broker, request)),
+                List.of(new Endpoint("host", 2)));
+        return new HealthQuery(view).fetchReport(Duration.ofSeconds(1));
+    }
+
+    private static OperatorResponse failFirstBroker(OperatorResponse response) {
+        return switch (response) {
+            case OperatorResponse.Cluster state ->
+                new OperatorResponse.Cluster(
+                        true,
+                        state.brokers().stream()
+                                .map(broker -> broker.withLive(broker.identity().brokerId() != 1))
+                                .toList(),
+                        state.topicNames());
+            case OperatorResponse.TopicState(Topic topic) ->
+                new OperatorResponse.TopicState(new Topic(
+                        topic.id(),
+                        topic.name(),
+                        topic.config(),
+                        List.of(new PartitionState(
+                                List.of(1, 2, 3),
+                                List.of(),
+                                null,
+                                3,
+                                1,
+                                topic.partitions().getFirst().isr(),
+                                null,
+                                -1,
+                                -1,
+                                0,
+                                List.of()))));
+            default -> response;
+        };
+    }
+}
