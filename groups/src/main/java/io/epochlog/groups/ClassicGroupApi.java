@@ -5,8 +5,8 @@ import io.epochlog.groups.common.MemberMemory;
 import io.epochlog.groups.group.ClassicOwnership;
 import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.ShardRouter;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -56,9 +56,9 @@ final class ClassicGroupApi {
     private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
     private final GroupSettings settings;
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
 
-    ClassicGroupApi(GroupSettings settings, ShardRouter router) {
+    ClassicGroupApi(GroupSettings settings, CoordinatorPartitionRouter router) {
         this.settings = settings;
         this.router = router;
     }
@@ -68,9 +68,11 @@ final class ClassicGroupApi {
             request.setRebalanceTimeoutMs(request.sessionTimeoutMs());
         }
         PendingRequest<JoinGroupResponseData> pending = new PendingRequest<>(
-                (shard, reply) -> {
-                    shard.updateGroup(request.groupId(), machine -> runJoin(machine, context, request, reply));
-                    shard.getBlockedRequests()
+                (coordinatorPartition, reply) -> {
+                    coordinatorPartition.updateGroup(
+                            request.groupId(), machine -> runJoin(machine, context, request, reply));
+                    coordinatorPartition
+                            .getBlockedRequests()
                             .trackRequest(ApiKeys.JOIN_GROUP, request.groupId(), request.memberId(), reply);
                 },
                 error -> new JoinGroupResponseData()
@@ -95,9 +97,11 @@ final class ClassicGroupApi {
     /** Clients do not expect COORDINATOR_LOAD_IN_PROGRESS here. */
     void syncGroup(RequestContext context, SyncGroupRequestData request, Consumer<ApiMessage> callback) {
         PendingRequest<SyncGroupResponseData> pending = new PendingRequest<>(
-                (shard, reply) -> {
-                    shard.updateGroup(request.groupId(), machine -> runSync(machine, context, request, reply));
-                    shard.getBlockedRequests()
+                (coordinatorPartition, reply) -> {
+                    coordinatorPartition.updateGroup(
+                            request.groupId(), machine -> runSync(machine, context, request, reply));
+                    coordinatorPartition
+                            .getBlockedRequests()
                             .trackRequest(ApiKeys.SYNC_GROUP, request.groupId(), request.memberId(), reply);
                 },
                 error -> new SyncGroupResponseData()
@@ -111,15 +115,15 @@ final class ClassicGroupApi {
     }
 
     /**
-     * While the shard loads, the answer is success: clients treat COORDINATOR_LOAD_IN_PROGRESS as fatal here, no assignment
-     * changes meanwhile, and every session timeout restarts after the load.
+     * While the coordinator partition loads, the answer is success: clients treat COORDINATOR_LOAD_IN_PROGRESS as fatal
+     * here, no assignment changes meanwhile, and every session timeout restarts after the load.
      */
     void handleHeartbeat(RequestContext context, HeartbeatRequestData request, Consumer<ApiMessage> callback) {
         submitRequest(
                 request.groupId(),
                 new PendingRequest<HeartbeatResponseData>(
-                        (shard, reply) -> reply.complete(
-                                shard.callGroup(request.groupId(), machine -> runHeartbeat(machine, context, request))),
+                        (coordinatorPartition, reply) -> reply.complete(coordinatorPartition.callGroup(
+                                request.groupId(), machine -> runHeartbeat(machine, context, request))),
                         error -> new HeartbeatResponseData().setErrorCode(replaceLoadError(error, Errors.NONE)),
                         callback::accept));
     }
@@ -131,8 +135,8 @@ final class ClassicGroupApi {
         submitRequest(
                 request.groupId(),
                 new PendingRequest<LeaveGroupResponseData>(
-                        (shard, reply) -> reply.complete(
-                                shard.callGroup(request.groupId(), machine -> runLeave(machine, context, request))),
+                        (coordinatorPartition, reply) -> reply.complete(coordinatorPartition.callGroup(
+                                request.groupId(), machine -> runLeave(machine, context, request))),
                         error -> createLeaveFailure(request, error.error()),
                         response -> callback.accept(new LeaveGroupResponse(response, context.apiVersion()).data())));
     }

@@ -1,9 +1,9 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.common.Responses;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -39,7 +39,7 @@ final class ClusterListing {
 
     private final int brokerId;
     private final ControllerChannel controller;
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
     private final CallChannel<PartitionId, PartitionListing> calls;
 
     /** A coordinator's reply to another broker. */
@@ -48,7 +48,7 @@ final class ClusterListing {
     /** The fields of a {@link ListedGroup}. */
     record GroupSummary(String groupId, String protocolType, String state, String type) {}
 
-    ClusterListing(NodeRuntime runtime, ControllerChannel controller, ShardRouter router) {
+    ClusterListing(NodeRuntime runtime, ControllerChannel controller, CoordinatorPartitionRouter router) {
         this.brokerId = runtime.nodeId();
         this.controller = controller;
         this.router = router;
@@ -105,12 +105,13 @@ final class ClusterListing {
 
     /** R10: a deposed coordinator lacks the groups that its successor has created. */
     private void listPartition(PartitionId partitionId, Consumer<PartitionListing> callback) {
-        Shard.Operation<PartitionListing> operation = (shard, reply) -> reply.complete(new PartitionListing(
-                true,
-                shard.listGroups().stream()
-                        .map(group -> new GroupSummary(
-                                group.groupId(), group.protocolType(), group.groupState(), group.groupType()))
-                        .toList()));
+        CoordinatorPartition.Operation<PartitionListing> operation =
+                (coordinatorPartition, reply) -> reply.complete(new PartitionListing(
+                        true,
+                        coordinatorPartition.listGroups().stream()
+                                .map(group -> new GroupSummary(
+                                        group.groupId(), group.protocolType(), group.groupState(), group.groupType()))
+                                .toList()));
         router.submitToPartition(
                 partitionId, new PendingRequest<>(operation, _ -> FAILURE, callback).requireConfirmation());
     }

@@ -3,9 +3,9 @@ package io.epochlog.groups;
 import io.epochlog.groups.api.TopicFilter;
 import io.epochlog.groups.group.ConsumerHeartbeat;
 import io.epochlog.groups.kafka.KafkaShardFactory;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Validates and serves ConsumerGroupHeartbeat, the KIP-848 protocol. Called on the state thread. */
 final class ConsumerGroupApi {
     private final RandomGenerator random;
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
 
-    ConsumerGroupApi(RandomGenerator random, ShardRouter router) {
+    ConsumerGroupApi(RandomGenerator random, CoordinatorPartitionRouter router) {
         this.random = random;
         this.router = router;
     }
@@ -40,7 +40,8 @@ final class ConsumerGroupApi {
             request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
         }
         PendingRequest<ConsumerGroupHeartbeatResponseData> pending = new PendingRequest<>(
-                (shard, reply) -> reply.complete(runHeartbeat(shard, context, request, filter)),
+                (coordinatorPartition, reply) ->
+                        reply.complete(runHeartbeat(coordinatorPartition, context, request, filter)),
                 error -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(error.error().code())
                         .setErrorMessage(limitLength(error.message())),
@@ -60,8 +61,11 @@ final class ConsumerGroupApi {
     }
 
     private static ConsumerGroupHeartbeatResponseData runHeartbeat(
-            Shard shard, RequestContext context, ConsumerGroupHeartbeatRequestData request, TopicFilter filter) {
-        return shard.callGroup(
+            CoordinatorPartition coordinatorPartition,
+            RequestContext context,
+            ConsumerGroupHeartbeatRequestData request,
+            TopicFilter filter) {
+        return coordinatorPartition.callGroup(
                 request.groupId(), machine -> new ConsumerHeartbeat(machine, context, request, filter).runHeartbeat());
     }
 

@@ -1,7 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.api.GroupSettings;
-import io.epochlog.groups.partition.ShardRouter;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -135,7 +135,7 @@ final class CoordinatorFinder {
                             + keyType);
         }
         MetadataImage image = controller.getImage();
-        PartitionId partitionId = ShardRouter.findOffsetsPartition(image, key);
+        PartitionId partitionId = CoordinatorPartitionRouter.findOffsetsPartition(image, key);
         if (partitionId == null) {
             return createFailure(
                     Errors.COORDINATOR_NOT_AVAILABLE,

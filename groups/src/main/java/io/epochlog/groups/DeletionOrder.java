@@ -4,9 +4,9 @@ import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -22,10 +22,10 @@ record DeletionOrder(long confirmationNanos) {
 
     /** Runs {@code operation}, and once more if it meets a later commit and the client still waits. Call on the state thread. */
     static <T> void submitDeletion(
-            ShardRouter router,
+            CoordinatorPartitionRouter router,
             String groupId,
             GroupClient client,
-            BiFunction<Shard, DeletionOrder, T> operation,
+            BiFunction<CoordinatorPartition, DeletionOrder, T> operation,
             Function<Errors, T> errorResponse,
             Consumer<T> callback) {
         Consumer<Runnable> attempt = onLaterCommit -> {
@@ -33,8 +33,8 @@ record DeletionOrder(long confirmationNanos) {
             router.submitRequest(
                     groupId,
                     new PendingRequest<Runnable>(
-                            (shard, reply) -> {
-                                T response = operation.apply(shard, order);
+                            (coordinatorPartition, reply) -> {
+                                T response = operation.apply(coordinatorPartition, order);
                                 reply.complete(() -> callback.accept(response));
                             },
                             error -> error.is(LATER_COMMIT)
@@ -53,36 +53,38 @@ record DeletionOrder(long confirmationNanos) {
     }
 
     /** Must precede the operation's first change. Loaded offsets count as committed at the load. Call on the group thread. */
-    void checkRemoval(Shard shard, TopicOffsets offsets) {
-        checkCommitTime(shard, offsets.getLastCommitNanos());
+    void checkRemoval(CoordinatorPartition coordinatorPartition, TopicOffsets offsets) {
+        checkCommitTime(coordinatorPartition, offsets.getLastCommitNanos());
     }
 
     /** Like {@link #checkRemoval}, for only some partitions of each topic. */
-    void checkPartitionRemovals(Shard shard, List<OffsetChange> removals) {
+    void checkPartitionRemovals(CoordinatorPartition coordinatorPartition, List<OffsetChange> removals) {
         long lastCommitNanos = Long.MIN_VALUE;
         for (OffsetChange removal : removals) {
-            TopicOffsets topic =
-                    Objects.requireNonNull(shard.getOffsets().findTopic(removal.groupId(), removal.topicName()));
+            TopicOffsets topic = Objects.requireNonNull(
+                    coordinatorPartition.getOffsets().findTopic(removal.groupId(), removal.topicName()));
             List<Integer> indexes = removal.offsets().stream()
                     .map(CommittedOffset::partitionIndex)
                     .toList();
-            lastCommitNanos = Math.max(lastCommitNanos, shard.getCommitTimes().trackPartitions(topic, indexes));
+            lastCommitNanos = Math.max(
+                    lastCommitNanos, coordinatorPartition.getCommitTimes().trackPartitions(topic, indexes));
         }
         if (!removals.isEmpty()) {
-            checkCommitTime(shard, lastCommitNanos);
+            checkCommitTime(coordinatorPartition, lastCommitNanos);
         }
     }
 
     /** Like {@link #checkRemoval}, for those offsets of the group's open transactions that are in {@code topicNames}. */
-    void checkPendingRemoval(Shard shard, String groupId, Predicate<String> topicNames) {
-        if (shard.getTables().pendingOffsets().getValues().stream()
+    void checkPendingRemoval(CoordinatorPartition coordinatorPartition, String groupId, Predicate<String> topicNames) {
+        if (coordinatorPartition.getTables().pendingOffsets().getValues().stream()
                 .anyMatch(pending -> pending.groupId().equals(groupId) && topicNames.test(pending.topicName()))) {
-            checkCommitTime(shard, shard.getTransactions().getLastPendingCommitNanos());
+            checkCommitTime(
+                    coordinatorPartition, coordinatorPartition.getTransactions().getLastPendingCommitNanos());
         }
     }
 
-    private void checkCommitTime(Shard shard, long commitNanos) {
-        if (Math.max(shard.getLoadNanos(), commitNanos) > confirmationNanos) {
+    private void checkCommitTime(CoordinatorPartition coordinatorPartition, long commitNanos) {
+        if (Math.max(coordinatorPartition.getLoadNanos(), commitNanos) > confirmationNanos) {
             throw LATER_COMMIT.exception();
         }
     }

@@ -6,10 +6,10 @@ import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.OffsetsPartition;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -39,11 +39,11 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 final class GroupAdminApi {
     private static final int FIRST_DESCRIBE_ERROR_MESSAGE_VERSION = 6;
 
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
     private final ClusterListing clusterListing;
     private final CoordinatorMoves moves;
 
-    GroupAdminApi(ShardRouter router, ClusterListing clusterListing, CoordinatorMoves moves) {
+    GroupAdminApi(CoordinatorPartitionRouter router, ClusterListing clusterListing, CoordinatorMoves moves) {
         this.moves = moves;
         this.clusterListing = clusterListing;
         this.router = router;
@@ -81,7 +81,8 @@ final class GroupAdminApi {
         Responses.<OffsetsPartition, ListGroupsResponseData>gatherResponses(
                 router.listLedPartitions(),
                 (partition, onResponse) -> partition.submitRequest(new PendingRequest<ListGroupsResponseData>(
-                        (shard, reply) -> reply.complete(new ListGroupsResponseData().setGroups(shard.listGroups())),
+                        (coordinatorPartition, reply) -> reply.complete(
+                                new ListGroupsResponseData().setGroups(coordinatorPartition.listGroups())),
                         error -> new ListGroupsResponseData()
                                 .setErrorCode((error.is(Errors.NOT_COORDINATOR)
                                                 ? Errors.COORDINATOR_LOAD_IN_PROGRESS
@@ -106,8 +107,8 @@ final class GroupAdminApi {
         ResponseBudget budget = new ResponseBudget(context.apiVersion());
         runPerGroup(
                 request.groups(),
-                (shard, groupId) -> budget.readWithinBudget(() -> {
-                    DescribeGroupsResponseData.DescribedGroup group = shard.callGroup(
+                (coordinatorPartition, groupId) -> budget.readWithinBudget(() -> {
+                    DescribeGroupsResponseData.DescribedGroup group = coordinatorPartition.callGroup(
                             groupId,
                             machine -> machine.isRecentlyUpgraded()
                                             && machine.findGroup() instanceof ConsumerGroup upgraded
@@ -134,8 +135,8 @@ final class GroupAdminApi {
         ResponseBudget budget = new ResponseBudget(context.apiVersion());
         runPerGroup(
                 request.groupIds(),
-                (shard, groupId) -> budget.readWithinBudget(() -> {
-                    ConsumerGroupDescribeResponseData.DescribedGroup group = shard.callGroup(
+                (coordinatorPartition, groupId) -> budget.readWithinBudget(() -> {
+                    ConsumerGroupDescribeResponseData.DescribedGroup group = coordinatorPartition.callGroup(
                             groupId,
                             machine -> machine.getStateMachine()
                                     .consumerGroupDescribe(List.of(groupId), GroupMachine.LATEST_STATE)
@@ -160,7 +161,8 @@ final class GroupAdminApi {
                         router,
                         groupId,
                         client,
-                        (shard, order) -> budget.readWithinBudget(() -> deleteGroup(shard, context, groupId, order)),
+                        (coordinatorPartition, order) -> budget.readWithinBudget(
+                                () -> deleteGroup(coordinatorPartition, context, groupId, order)),
                         error -> new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
                         onResult),
                 results -> callback.accept(
@@ -186,15 +188,20 @@ final class GroupAdminApi {
     }
 
     private static DeletableGroupResult deleteGroup(
-            Shard shard, RequestContext context, String groupId, DeletionOrder order) {
-        shard.getOffsets()
+            CoordinatorPartition coordinatorPartition, RequestContext context, String groupId, DeletionOrder order) {
+        coordinatorPartition
+                .getOffsets()
                 .listTopics(groupId)
-                .forEach(topic -> shard.getReleasedOffsets().checkRemoval(groupId, topic.getTopicName()));
-        DeletableGroupResult result = shard.callGroup(groupId, machine -> {
+                .forEach(
+                        topic -> coordinatorPartition.getReleasedOffsets().checkRemoval(groupId, topic.getTopicName()));
+        DeletableGroupResult result = coordinatorPartition.callGroup(groupId, machine -> {
             Group group = machine.findGroup();
             if (group != null && group.isEmpty()) {
-                shard.getOffsets().listTopics(groupId).forEach(topic -> order.checkRemoval(shard, topic));
-                order.checkPendingRemoval(shard, groupId, _ -> true);
+                coordinatorPartition
+                        .getOffsets()
+                        .listTopics(groupId)
+                        .forEach(topic -> order.checkRemoval(coordinatorPartition, topic));
+                order.checkPendingRemoval(coordinatorPartition, groupId, _ -> true);
             }
             return machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
                     .iterator()
@@ -202,17 +209,17 @@ final class GroupAdminApi {
                     .duplicate();
         });
         if (result.errorCode() == Errors.NONE.code()) {
-            for (TopicOffsets topic : shard.getOffsets().listTopics(groupId)) {
+            for (TopicOffsets topic : coordinatorPartition.getOffsets().listTopics(groupId)) {
                 List<Integer> indexes = topic.listOffsets().stream()
                         .map(CommittedOffset::partitionIndex)
                         .toList();
-                shard.changeOffsets(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
+                coordinatorPartition.changeOffsets(OffsetChange.createRemoval(groupId, topic.getTopicName(), indexes));
             }
-            shard.getTransactions().getPendingOffsets().removeGroup(groupId);
-            shard.getOffsets().removeGroupIfEmpty(groupId);
+            coordinatorPartition.getTransactions().getPendingOffsets().removeGroup(groupId);
+            coordinatorPartition.getOffsets().removeGroupIfEmpty(groupId);
         }
         if (result.errorCode() == Errors.NONE.code() || result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()) {
-            shard.getSuccessorOffsets().handleGroupDeletion(groupId);
+            coordinatorPartition.getSuccessorOffsets().handleGroupDeletion(groupId);
         }
         return result;
     }
@@ -226,7 +233,7 @@ final class GroupAdminApi {
 
     private <T> void runPerGroup(
             List<String> groupIds,
-            BiFunction<Shard, String, T> operation,
+            BiFunction<CoordinatorPartition, String, T> operation,
             BiFunction<String, Errors, T> errorResponse,
             Consumer<List<T>> callback) {
         Responses.<String, T>gatherResponses(
@@ -234,7 +241,8 @@ final class GroupAdminApi {
                 (groupId, onResponse) -> router.submitRequest(
                         groupId,
                         new PendingRequest<T>(
-                                (shard, reply) -> reply.complete(operation.apply(shard, groupId)),
+                                (coordinatorPartition, reply) ->
+                                        reply.complete(operation.apply(coordinatorPartition, groupId)),
                                 error -> errorResponse.apply(groupId, error.error()),
                                 onResponse)),
                 callback);

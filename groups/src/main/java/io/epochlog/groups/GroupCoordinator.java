@@ -5,9 +5,9 @@ import io.epochlog.groups.api.GroupService;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.api.TopicFilter;
 import io.epochlog.groups.api.TransactionService;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.GroupThread;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.MarkerSender;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.replica.LocalReplicas;
@@ -47,7 +47,7 @@ public final class GroupCoordinator implements GroupService {
     public GroupCoordinator(
             NodeRuntime runtime, GroupSettings settings, ControllerChannel controller, LocalReplicas replicas) {
         TransactionChannel channel = replicas.getTransactionParticipants().getChannel();
-        ShardRouter router = new ShardRouter(
+        CoordinatorPartitionRouter router = new CoordinatorPartitionRouter(
                 runtime,
                 settings,
                 controller,
@@ -57,8 +57,9 @@ public final class GroupCoordinator implements GroupService {
                 .setReleaseHandler((request, callback) -> router.submitRequest(
                         request.groupId(),
                         new PendingRequest<RetentionReply>(
-                                (shard, reply) -> reply.complete(
-                                        shard.getReleasedOffsets().raiseOffsets(request)),
+                                (coordinatorPartition, reply) -> reply.complete(coordinatorPartition
+                                        .getReleasedOffsets()
+                                        .raiseOffsets(request)),
                                 _ -> RetentionReply.FAILURE,
                                 callback)));
         transactions = new TransactionApi(controller, router, channel);

@@ -6,9 +6,9 @@ import io.epochlog.groups.log.OffsetRecords;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.OffsetGaps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,9 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class OffsetCommitApi {
     private static final int FIRST_TOPIC_ID_VERSION = 10;
 
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
 
-    OffsetCommitApi(ShardRouter router) {
+    OffsetCommitApi(CoordinatorPartitionRouter router) {
         this.router = router;
     }
 
@@ -51,7 +51,8 @@ final class OffsetCommitApi {
         router.submitRequest(
                 request.groupId(),
                 new PendingRequest<OffsetCommitResponseData>(
-                        (shard, reply) -> reply.complete(runCommit(shard, context, request)),
+                        (coordinatorPartition, reply) ->
+                                reply.complete(runCommit(coordinatorPartition, context, request)),
                         error -> OffsetCommitRequest.getErrorResponse(request, error.error()),
                         callback::accept));
     }
@@ -69,7 +70,7 @@ final class OffsetCommitApi {
                     router,
                     request.groupId(),
                     client,
-                    (shard, order) -> runDelete(shard, context, request, order),
+                    (coordinatorPartition, order) -> runDelete(coordinatorPartition, context, request, order),
                     errorResponse,
                     callback);
         }
@@ -83,7 +84,7 @@ final class OffsetCommitApi {
      * since automatic commits repeat it indefinitely, and would then store no progress in any other topic.
      */
     private static OffsetCommitResponseData runCommit(
-            Shard shard, RequestContext context, OffsetCommitRequestData request) {
+            CoordinatorPartition coordinatorPartition, RequestContext context, OffsetCommitRequestData request) {
         OffsetCommitRequestData validRequest = new OffsetCommitRequestData()
                 .setGroupId(request.groupId())
                 .setMemberId(request.memberId())
@@ -93,14 +94,14 @@ final class OffsetCommitApi {
         OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(usesTopicIds);
         Errors error = Errors.NONE;
         for (OffsetCommitRequestTopic requested : request.topics()) {
-            TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
+            TopicMetadata topic = coordinatorPartition.getTopics().findTopic(requested.topicId(), requested.name());
             Errors unknownTopicError = usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
             for (OffsetCommitRequestPartition partition : requested.partitions()) {
                 Errors deletionError = topic == null
                         ? unknownTopicError
                         : findDeletionError(
-                                shard.getTopics(),
+                                coordinatorPartition.getTopics(),
                                 topic,
                                 partition.partitionIndex(),
                                 partition.committedOffset(),
@@ -125,7 +126,7 @@ final class OffsetCommitApi {
         if (!validRequest.topics().isEmpty()) {
             response.merge(
                     error == Errors.NONE
-                            ? storeOffsets(shard, context, validRequest)
+                            ? storeOffsets(coordinatorPartition, context, validRequest)
                             : OffsetCommitRequest.getErrorResponse(validRequest, error));
         }
         return response.build().data();
@@ -182,35 +183,44 @@ final class OffsetCommitApi {
 
     /** Kafka checks the member and builds the records, which go to the offset store instead of its state machine. */
     private static OffsetCommitResponseData storeOffsets(
-            Shard shard, RequestContext context, OffsetCommitRequestData request) {
+            CoordinatorPartition coordinatorPartition, RequestContext context, OffsetCommitRequestData request) {
         // Entries that repeat a topic become one change, whose growth can then be computed.
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
         CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result =
-                shard.callGroup(request.groupId(), machine -> {
+                coordinatorPartition.callGroup(request.groupId(), machine -> {
                     request.setGenerationIdOrMemberEpoch(
                             machine.translateGeneration(request.generationIdOrMemberEpoch()));
                     return machine.getStateMachine().commitOffset(context, request);
                 });
-        convertWithinLimits(shard, request.groupId(), result.records()).forEach(shard::changeOffsets);
+        convertWithinLimits(coordinatorPartition, request.groupId(), result.records())
+                .forEach(coordinatorPartition::changeOffsets);
         return result.response();
     }
 
     /** Converts Kafka's offset records, and throws if they exceed a memory limit or are below a released offset. */
-    static List<OffsetChange> convertWithinLimits(Shard shard, String groupId, List<CoordinatorRecord> records) {
+    static List<OffsetChange> convertWithinLimits(
+            CoordinatorPartition coordinatorPartition, String groupId, List<CoordinatorRecord> records) {
         List<OffsetChange> commits = new ArrayList<>();
         records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-        commits.forEach(commit -> clearPredecessorEpochs(shard.getTopics(), commit));
-        shard.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
-        shard.getOffsetMemory().checkCommits(commits);
-        commits.forEach(shard.getReleasedOffsets()::checkCommit);
+        commits.forEach(commit -> clearPredecessorEpochs(coordinatorPartition.getTopics(), commit));
+        coordinatorPartition.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
+        coordinatorPartition.getOffsetMemory().checkCommits(commits);
+        commits.forEach(coordinatorPartition.getReleasedOffsets()::checkCommit);
         return commits;
     }
 
     private static OffsetDeleteResponseData runDelete(
-            Shard shard, RequestContext context, OffsetDeleteRequestData request, DeletionOrder order) {
-        request.topics().forEach(topic -> shard.getReleasedOffsets().checkRemoval(request.groupId(), topic.name()));
-        request.topics().forEach(topic -> shard.getSuccessorOffsets().replaceMarker(request.groupId(), topic.name()));
-        OffsetDeleteResponseData response = shard.callGroup(
+            CoordinatorPartition coordinatorPartition,
+            RequestContext context,
+            OffsetDeleteRequestData request,
+            DeletionOrder order) {
+        request.topics()
+                .forEach(topic ->
+                        coordinatorPartition.getReleasedOffsets().checkRemoval(request.groupId(), topic.name()));
+        request.topics()
+                .forEach(topic ->
+                        coordinatorPartition.getSuccessorOffsets().replaceMarker(request.groupId(), topic.name()));
+        OffsetDeleteResponseData response = coordinatorPartition.callGroup(
                 request.groupId(),
                 machine -> machine.getStateMachine()
                         .deleteOffsets(context, request)
@@ -218,7 +228,7 @@ final class OffsetCommitApi {
         List<OffsetChange> removals = new ArrayList<>();
         List<OffsetChange> pendingRemovals = new ArrayList<>();
         for (OffsetDeleteResponseTopic responseTopic : response.topics()) {
-            TopicMetadata topic = shard.getTopics().findTopic(Uuid.ZERO_UUID, responseTopic.name());
+            TopicMetadata topic = coordinatorPartition.getTopics().findTopic(Uuid.ZERO_UUID, responseTopic.name());
             List<Integer> removedIndexes = new ArrayList<>();
             for (OffsetDeleteResponsePartition partition : responseTopic.partitions()) {
                 if (!hasPartition(topic, partition.partitionIndex())) {
@@ -227,7 +237,7 @@ final class OffsetCommitApi {
                     removedIndexes.add(partition.partitionIndex());
                 }
             }
-            TopicOffsets stored = shard.getOffsets().findTopic(request.groupId(), responseTopic.name());
+            TopicOffsets stored = coordinatorPartition.getOffsets().findTopic(request.groupId(), responseTopic.name());
             if (stored != null && !removedIndexes.isEmpty()) {
                 removals.add(OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             } else if (!removedIndexes.isEmpty()) {
@@ -235,14 +245,14 @@ final class OffsetCommitApi {
                         OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             }
         }
-        order.checkPartitionRemovals(shard, removals);
+        order.checkPartitionRemovals(coordinatorPartition, removals);
         order.checkPendingRemoval(
-                shard,
+                coordinatorPartition,
                 request.groupId(),
                 name -> Stream.concat(removals.stream(), pendingRemovals.stream())
                         .anyMatch(removal -> removal.topicName().equals(name)));
-        removals.forEach(shard::changeOffsets);
-        pendingRemovals.forEach(shard.getTransactions().getPendingOffsets()::removeSuperseded);
+        removals.forEach(coordinatorPartition::changeOffsets);
+        pendingRemovals.forEach(coordinatorPartition.getTransactions().getPendingOffsets()::removeSuperseded);
         return response;
     }
 

@@ -5,9 +5,9 @@ import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
@@ -37,11 +37,11 @@ final class OffsetFetchApi {
     private static final int REFRESH_TIMEOUT_MS = 400;
 
     private final ControllerChannel controller;
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
     private List<Runnable> refreshWaiters = new ArrayList<>();
     private boolean refreshInFlight;
 
-    OffsetFetchApi(ControllerChannel controller, ShardRouter router) {
+    OffsetFetchApi(ControllerChannel controller, CoordinatorPartitionRouter router) {
         this.controller = controller;
         this.router = router;
     }
@@ -86,8 +86,8 @@ final class OffsetFetchApi {
             ResponseBudget budget,
             Consumer<OffsetFetchResponseGroup> callback) {
         PendingRequest<OffsetFetchResponseGroup> pending = new PendingRequest<>(
-                (shard, reply) -> reply.complete(
-                        budget.readWithinBudget(() -> readOffsets(shard, version, group, requireStable))),
+                (coordinatorPartition, reply) -> reply.complete(budget.readWithinBudget(
+                        () -> readOffsets(coordinatorPartition, version, group, requireStable))),
                 error -> OffsetFetchResponse.groupError(group, error.error(), version),
                 callback);
         router.submitRequest(group.groupId(), pending.requireConfirmation());
@@ -107,8 +107,11 @@ final class OffsetFetchApi {
     }
 
     private static OffsetFetchResponseGroup readOffsets(
-            Shard shard, short version, OffsetFetchRequestGroup request, boolean requireStable) {
-        shard.updateGroup(request.groupId(), machine -> {
+            CoordinatorPartition coordinatorPartition,
+            short version,
+            OffsetFetchRequestGroup request,
+            boolean requireStable) {
+        coordinatorPartition.updateGroup(request.groupId(), machine -> {
             Group group = machine.findGroup();
             if (group instanceof ConsumerGroup && request.memberId() == null && request.memberEpoch() >= 0) {
                 throw Errors.UNKNOWN_MEMBER_ID.exception();
@@ -119,8 +122,11 @@ final class OffsetFetchApi {
         });
         OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
         if (request.topics() == null) {
-            for (TopicOffsets topic : shard.getOffsets().listTopics(request.groupId())) {
-                if (shard.getTopics().topicMetadata(topic.getTopicId()).isPresent()) {
+            for (TopicOffsets topic : coordinatorPartition.getOffsets().listTopics(request.groupId())) {
+                if (coordinatorPartition
+                        .getTopics()
+                        .topicMetadata(topic.getTopicId())
+                        .isPresent()) {
                     response.topics()
                             .add(new OffsetFetchResponseTopics()
                                     .setName(topic.getTopicName())
@@ -134,11 +140,11 @@ final class OffsetFetchApi {
             Map<String, Set<Integer>> answeredIndexes = new HashMap<>();
             request.topics()
                     .forEach(topic -> response.topics()
-                            .add(readTopic(shard, version, request.groupId(), topic, answeredIndexes)));
+                            .add(readTopic(coordinatorPartition, version, request.groupId(), topic, answeredIndexes)));
         }
-        response.topics().forEach(topic -> resolveOffsets(shard.getTopics(), topic));
+        response.topics().forEach(topic -> resolveOffsets(coordinatorPartition.getTopics(), topic));
         if (requireStable) {
-            response.topics().forEach(topic -> withholdUnstableOffsets(shard, request.groupId(), topic));
+            response.topics().forEach(topic -> withholdUnstableOffsets(coordinatorPartition, request.groupId(), topic));
         }
         return response;
     }
@@ -150,9 +156,11 @@ final class OffsetFetchApi {
     }
 
     /** A consumer that resumed at an offset which a transaction is about to replace would process records twice. */
-    private static void withholdUnstableOffsets(Shard shard, String groupId, OffsetFetchResponseTopics topic) {
+    private static void withholdUnstableOffsets(
+            CoordinatorPartition coordinatorPartition, String groupId, OffsetFetchResponseTopics topic) {
         topic.setPartitions(topic.partitions().stream()
-                .map(partition -> shard.getTransactions()
+                .map(partition -> coordinatorPartition
+                                .getTransactions()
                                 .getPendingOffsets()
                                 .isPending(groupId, topic.name(), partition.partitionIndex())
                         ? describeAbsentOffset(partition.partitionIndex())
@@ -167,7 +175,7 @@ final class OffsetFetchApi {
      * must not be able to tell from a denied one.
      */
     private static OffsetFetchResponseTopics readTopic(
-            Shard shard,
+            CoordinatorPartition coordinatorPartition,
             short version,
             String groupId,
             OffsetFetchRequestTopics requested,
@@ -178,7 +186,7 @@ final class OffsetFetchApi {
         List<Integer> indexes = requested.partitionIndexes().stream()
                 .filter(answeredIndexes.computeIfAbsent(topicKey, _ -> new HashSet<>())::add)
                 .toList();
-        TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
+        TopicMetadata topic = coordinatorPartition.getTopics().findTopic(requested.topicId(), requested.name());
         if (topic == null) {
             Errors error = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION ? Errors.UNKNOWN_TOPIC_ID : Errors.NONE;
             return new OffsetFetchResponseTopics()
@@ -188,9 +196,10 @@ final class OffsetFetchApi {
                             .map(index -> describeAbsentOffset(index).setErrorCode(error.code()))
                             .toList());
         }
-        Map<Integer, CommittedOffset> offsets =
-                new HashMap<>(shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes));
-        shard.getSuccessorOffsets()
+        Map<Integer, CommittedOffset> offsets = new HashMap<>(
+                coordinatorPartition.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes));
+        coordinatorPartition
+                .getSuccessorOffsets()
                 .listFirstOffsets(groupId, topic, indexes)
                 .forEach(entry -> offsets.put(entry.partitionIndex(), entry));
         return new OffsetFetchResponseTopics()

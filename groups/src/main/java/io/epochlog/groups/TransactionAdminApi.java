@@ -3,10 +3,10 @@ package io.epochlog.groups;
 import com.google.re2j.Pattern;
 import io.epochlog.groups.common.RegexMatcher;
 import io.epochlog.groups.common.Responses;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.OffsetsPartition;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.ProducerRegistration;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.metadata.PartitionId;
@@ -37,9 +37,9 @@ final class TransactionAdminApi {
             "PrepareEpochFence",
             "Dead");
 
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
 
-    TransactionAdminApi(ShardRouter router) {
+    TransactionAdminApi(CoordinatorPartitionRouter router) {
         this.router = router;
     }
 
@@ -50,8 +50,8 @@ final class TransactionAdminApi {
                 (id, onResponse) -> router.submitRequest(
                         id,
                         new PendingRequest<TransactionState>(
-                                        (shard, reply) -> reply.complete(
-                                                budget.readWithinBudget(() -> describeTransaction(shard, id))),
+                                        (coordinatorPartition, reply) -> reply.complete(budget.readWithinBudget(
+                                                () -> describeTransaction(coordinatorPartition, id))),
                                         error -> new TransactionState()
                                                 .setTransactionalId(id)
                                                 .setErrorCode(error.error().code()),
@@ -65,7 +65,8 @@ final class TransactionAdminApi {
         Responses.<OffsetsPartition, ListTransactionsResponseData>gatherResponses(
                 router.listLedPartitions(),
                 (partition, onResponse) -> partition.submitRequest(new PendingRequest<ListTransactionsResponseData>(
-                        (shard, reply) -> new Listing(shard, request, reply).startListing(),
+                        (coordinatorPartition, reply) ->
+                                new Listing(coordinatorPartition, request, reply).startListing(),
                         error -> new ListTransactionsResponseData()
                                 .setErrorCode((error.is(Errors.NOT_COORDINATOR)
                                                 ? Errors.COORDINATOR_LOAD_IN_PROGRESS
@@ -85,8 +86,9 @@ final class TransactionAdminApi {
                                         .toList()))));
     }
 
-    private static TransactionState describeTransaction(Shard shard, String id) {
-        ProducerRegistration registration = shard.getTables().registrations().findValue(id);
+    private static TransactionState describeTransaction(CoordinatorPartition coordinatorPartition, String id) {
+        ProducerRegistration registration =
+                coordinatorPartition.getTables().registrations().findValue(id);
         if (registration == null) {
             throw (id.isEmpty() ? Errors.INVALID_REQUEST : Errors.TRANSACTIONAL_ID_NOT_FOUND).exception();
         }
@@ -99,7 +101,7 @@ final class TransactionAdminApi {
                 .setProducerId(registration.producer().producerId())
                 .setProducerEpoch((short) registration.producer().epoch());
         for (PartitionId partitionId : transaction == null ? List.<PartitionId>of() : transaction.partitionIds()) {
-            String name = shard.getTopics().findTopicName(partitionId.topicId());
+            String name = coordinatorPartition.getTopics().findTopicName(partitionId.topicId());
             if (name != null) {
                 if (state.topics().find(name) == null) {
                     state.topics().add(new DescribeTransactionsResponseData.TopicData().setTopic(name));
@@ -110,26 +112,26 @@ final class TransactionAdminApi {
         return state;
     }
 
-    /** One shard's part of a list. A pattern is matched in short steps. */
+    /** One coordinator partition's part of a list. A pattern is matched in short steps. */
     private static final class Listing implements RegexMatcher.Job {
-        private final Shard shard;
+        private final CoordinatorPartition coordinatorPartition;
         private final CompletableFuture<ListTransactionsResponseData> reply;
         private final Iterator<ProducerRegistration> candidates;
         private final @Nullable Pattern pattern;
         private final ListTransactionsResponseData response = new ListTransactionsResponseData();
 
         Listing(
-                Shard shard,
+                CoordinatorPartition coordinatorPartition,
                 ListTransactionsRequestData request,
                 CompletableFuture<ListTransactionsResponseData> reply) {
-            this.shard = shard;
+            this.coordinatorPartition = coordinatorPartition;
             this.reply = reply;
             String regex = request.transactionalIdPattern();
             pattern = regex == null || regex.isEmpty() ? null : RegexMatcher.compileRegex(regex);
             Set<String> states = new HashSet<>(request.stateFilters());
             Set<Long> producerIds = new HashSet<>(request.producerIdFilters());
-            long nowMs = shard.getThread().getLoop().getWallClockMs();
-            candidates = shard.getTables().registrations().getValues().stream()
+            long nowMs = coordinatorPartition.getThread().getLoop().getWallClockMs();
+            candidates = coordinatorPartition.getTables().registrations().getValues().stream()
                     .filter(entry -> states.isEmpty() || states.contains(entry.getStateName()))
                     .filter(entry -> producerIds.isEmpty()
                             || producerIds.contains(entry.producer().producerId()))
@@ -142,7 +144,7 @@ final class TransactionAdminApi {
         }
 
         void startListing() {
-            shard.getThread().getRegexMatcher().addJob(this);
+            coordinatorPartition.getThread().getRegexMatcher().addJob(this);
         }
 
         @Override
@@ -167,7 +169,7 @@ final class TransactionAdminApi {
         @Override
         public void handleCompletion() {
             reply.complete(response);
-            shard.releaseReplies();
+            coordinatorPartition.releaseReplies();
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.api.TransactionService;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.groups.transaction.TransactionCoordinator;
 import io.epochlog.metadata.PartitionId;
@@ -37,7 +37,10 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
-/** Serves the requests of transactional producers. Confined to the state thread; the shard operations run on the group thread. */
+/**
+ * Serves the requests of transactional producers. Confined to the state thread; the coordinator partition operations
+ * run on the group thread.
+ */
 final class TransactionApi implements TransactionService {
     private static final int MAX_TRANSACTIONAL_ID_LENGTH = 1_000;
     private static final long MAX_TIMEOUT_MS = TimeUnit.DAYS.toMillis(1);
@@ -46,12 +49,12 @@ final class TransactionApi implements TransactionService {
     private static final int FIRST_END_VERSION_RAISING_EPOCH = 5;
 
     private final ControllerChannel controller;
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
     private final MetadataRefresher refresher;
     private final TransactionOffsetApi offsets;
     private final TransactionAdminApi admin;
 
-    TransactionApi(ControllerChannel controller, ShardRouter router, TransactionChannel channel) {
+    TransactionApi(ControllerChannel controller, CoordinatorPartitionRouter router, TransactionChannel channel) {
         this.controller = controller;
         this.router = router;
         refresher = new MetadataRefresher(controller);
@@ -188,7 +191,8 @@ final class TransactionApi implements TransactionService {
     private void addOffsets(AddOffsetsToTxnRequestData request, Client client) {
         Consumer<Errors> completion = error -> client.sendResponse(
                 new AddOffsetsToTxnResponseData().setErrorCode(adaptError(error, client, FIRST_VERSION_WITH_FENCED)));
-        PartitionId partitionId = ShardRouter.findOffsetsPartition(controller.getImage(), request.groupId());
+        PartitionId partitionId =
+                CoordinatorPartitionRouter.findOffsetsPartition(controller.getImage(), request.groupId());
         if (partitionId == null) {
             completion.accept(Errors.NOT_COORDINATOR);
         } else {
@@ -283,9 +287,9 @@ final class TransactionApi implements TransactionService {
             Function<Errors, T> errorResponse,
             Consumer<T> callback) {
         return new PendingRequest<T>(
-                        (shard, reply) -> {
+                        (coordinatorPartition, reply) -> {
                             TransactionCoordinator coordinator =
-                                    shard.getTransactions().getCoordinator();
+                                    coordinatorPartition.getTransactions().getCoordinator();
                             coordinator.runOperation(id, () -> operation.apply(coordinator), reply);
                         },
                         error -> errorResponse.apply(error.error()),
@@ -295,7 +299,7 @@ final class TransactionApi implements TransactionService {
 
     private long takeProducerId(String id, Client client) {
         Topic topic = controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
-        PartitionId partitionId = ShardRouter.findOffsetsPartition(controller.getImage(), id);
+        PartitionId partitionId = CoordinatorPartitionRouter.findOffsetsPartition(controller.getImage(), id);
         return topic == null || partitionId == null
                 ? -1
                 : client.takeProducerId(topic.partitions().size(), partitionId.index());

@@ -2,10 +2,10 @@ package io.epochlog.groups;
 
 import io.epochlog.groups.api.TransactionService;
 import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.OffsetsPartition;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.Shard;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.PendingOffsets;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.transaction.ProducerIdentity;
@@ -35,7 +35,7 @@ final class TransactionOffsetApi {
     private static final int FIRST_VERSION_ADDING_PARTITION = 5;
     private static final int FIRST_TOPIC_ID_VERSION = 6;
 
-    private final ShardRouter router;
+    private final CoordinatorPartitionRouter router;
     private final TransactionChannel channel;
 
     private final Map<Writer, Verifications> verificationsByWriter = new HashMap<>();
@@ -48,7 +48,7 @@ final class TransactionOffsetApi {
 
     private record Writer(PartitionId partitionId, ProducerIdentity producer) {}
 
-    TransactionOffsetApi(ShardRouter router, TransactionChannel channel) {
+    TransactionOffsetApi(CoordinatorPartitionRouter router, TransactionChannel channel) {
         this.router = router;
         this.channel = channel;
     }
@@ -81,10 +81,14 @@ final class TransactionOffsetApi {
                     }
                     PendingOffsets.Owner owner = new PendingOffsets.Owner(producer, verdict.transactionNumber());
                     partition.submitRequest(new PendingRequest<Optional<ApiMessage>>(
-                            (shard, reply) -> reply.complete(
-                                    shard.getTransactions().getPendingOffsets().isConnectionOutdated(owner, openNanos)
+                            (coordinatorPartition, reply) -> reply.complete(
+                                    coordinatorPartition
+                                                    .getTransactions()
+                                                    .getPendingOffsets()
+                                                    .isConnectionOutdated(owner, openNanos)
                                             ? Optional.empty()
-                                            : Optional.of(runCommit(shard, context, request, owner, openNanos))),
+                                            : Optional.of(runCommit(
+                                                    coordinatorPartition, context, request, owner, openNanos))),
                             error -> Optional.of(TxnOffsetCommitRequest.getErrorResponse(request, error.error())),
                             response -> response.ifPresentOrElse(client::sendResponse, client::closeConnection)));
                 });
@@ -98,13 +102,14 @@ final class TransactionOffsetApi {
         router.submitToPartition(
                 request.partitionId(),
                 new PendingRequest<TransactionReply>(
-                        (shard, reply) -> {
-                            shard.getTransactions()
+                        (coordinatorPartition, reply) -> {
+                            coordinatorPartition
+                                    .getTransactions()
                                     .endPendingOffsets(
                                             new PendingOffsets.Owner(request.producer(), request.transactionNumber()),
                                             request.committed());
                             // Only a write proves that no later leader holds offsets of this transaction.
-                            shard.getWriter().requestWrite();
+                            coordinatorPartition.getWriter().requestWrite();
                             reply.complete(TransactionReply.ENDED);
                         },
                         _ -> TransactionReply.RETRY,
@@ -122,7 +127,7 @@ final class TransactionOffsetApi {
 
     /** Kafka checks the member, as for OffsetCommit. */
     private static TxnOffsetCommitResponseData runCommit(
-            Shard shard,
+            CoordinatorPartition coordinatorPartition,
             RequestContext context,
             TxnOffsetCommitRequestData request,
             PendingOffsets.Owner owner,
@@ -131,7 +136,7 @@ final class TransactionOffsetApi {
         TxnOffsetCommitResponse.Builder response = TxnOffsetCommitResponse.newBuilder(usesTopicIds);
         TxnOffsetCommitRequestData validRequest = request.duplicate();
         for (TxnOffsetCommitRequestTopic requested : validRequest.topics()) {
-            TopicMetadata topic = shard.getTopics().findTopic(requested.topicId(), requested.name());
+            TopicMetadata topic = coordinatorPartition.getTopics().findTopic(requested.topicId(), requested.name());
             Errors unknownError =
                     topic == null && usesTopicIds ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             requested.partitions().removeIf(partition -> {
@@ -139,7 +144,7 @@ final class TransactionOffsetApi {
                 Errors error = topic == null || index < 0
                         ? unknownError
                         : OffsetCommitApi.findDeletionError(
-                                shard.getTopics(),
+                                coordinatorPartition.getTopics(),
                                 topic,
                                 index,
                                 partition.committedOffset(),
@@ -156,18 +161,20 @@ final class TransactionOffsetApi {
         validRequest.topics().removeIf(topic -> topic.partitions().isEmpty());
         if (!validRequest.topics().isEmpty()) {
             CoordinatorResult<TxnOffsetCommitResponseData, CoordinatorRecord> result =
-                    shard.callGroup(request.groupId(), machine -> {
+                    coordinatorPartition.callGroup(request.groupId(), machine -> {
                         validRequest.setGenerationIdOrMemberEpoch(
                                 machine.translateGeneration(request.generationIdOrMemberEpoch()));
                         return machine.getStateMachine().commitTransactionalOffset(context, validRequest);
                     });
             List<OffsetChange> commits =
-                    OffsetCommitApi.convertWithinLimits(shard, request.groupId(), result.records());
-            shard.getOffsetMemory()
+                    OffsetCommitApi.convertWithinLimits(coordinatorPartition, request.groupId(), result.records());
+            coordinatorPartition
+                    .getOffsetMemory()
                     .checkPendingOffsets(commits.stream()
                             .mapToLong(PendingOffsets::estimateHeapBytes)
                             .sum());
-            commits.forEach(commit -> shard.getTransactions().addPendingCommit(owner, commit, openNanos));
+            commits.forEach(
+                    commit -> coordinatorPartition.getTransactions().addPendingCommit(owner, commit, openNanos));
             response.merge(result.response());
         }
         return response.build().data();

@@ -1,7 +1,7 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.groups.partition.ShardRouter;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
@@ -15,7 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the partition leaders and coordinators that address an offsets partition of this broker. Confined to the state thread. */
-record TransactionPeerApi(ControllerChannel controller, ShardRouter router, TransactionOffsetApi offsets)
+record TransactionPeerApi(ControllerChannel controller, CoordinatorPartitionRouter router, TransactionOffsetApi offsets)
         implements TransactionChannel.Handler {
     @Override
     public void handleRequest(TransactionRequest request, Consumer<TransactionReply> callback) {
@@ -25,7 +25,8 @@ record TransactionPeerApi(ControllerChannel controller, ShardRouter router, Tran
                 router.submitToPartition(
                         findCoordinatorPartition(resolve),
                         new PendingRequest<TransactionReply>(
-                                        (shard, reply) -> reply.complete(shard.getTransactions()
+                                        (coordinatorPartition, reply) -> reply.complete(coordinatorPartition
+                                                .getTransactions()
                                                 .getCoordinator()
                                                 .resolveTransaction(resolve)),
                                         _ -> TransactionReply.RETRY,

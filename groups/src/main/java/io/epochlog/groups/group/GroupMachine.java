@@ -2,8 +2,8 @@ package io.epochlog.groups.group;
 
 import io.epochlog.groups.common.MemberMemory;
 import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.kafka.GroupScheduler;
 import io.epochlog.groups.kafka.KafkaInternals;
-import io.epochlog.groups.kafka.ShardScheduler;
 import io.epochlog.groups.log.LiveRecords;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -45,7 +45,7 @@ public final class GroupMachine {
     private final String groupId;
     private final GroupContext context;
     private final GroupHost host;
-    private final ShardScheduler scheduler;
+    private final GroupScheduler scheduler;
     private final GroupCoordinatorShard stateMachine;
     private final GroupMetadataManager manager;
     private final RegexSubscriptions regexes;
@@ -67,7 +67,7 @@ public final class GroupMachine {
         acknowledgements = new AssignmentAcknowledgements(this, context.getLoop());
         classicMembership = new ClassicMembership(host);
         membershipLog = new MembershipLog(groupId);
-        scheduler = new ShardScheduler(
+        scheduler = new GroupScheduler(
                 context.getLoop(),
                 context.getSessionClock(),
                 timeout -> taskRunner.accept(this, () -> {

@@ -1,6 +1,6 @@
 package io.epochlog.groups.group;
 
-import io.epochlog.groups.kafka.ShardScheduler;
+import io.epochlog.groups.kafka.GroupScheduler;
 import io.epochlog.groups.log.LiveRecords;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -29,10 +29,10 @@ final class SilentMembers {
 
     private final GroupMachine machine;
     private final GroupHost host;
-    private final ShardScheduler scheduler;
+    private final GroupScheduler scheduler;
     private final Map<String, LiveRecords.Entry> entriesByMemberId = new LinkedHashMap<>();
 
-    SilentMembers(GroupMachine machine, GroupHost host, ShardScheduler scheduler) {
+    SilentMembers(GroupMachine machine, GroupHost host, GroupScheduler scheduler) {
         this.machine = machine;
         this.host = host;
         this.scheduler = scheduler;

@@ -95,7 +95,7 @@ public final class KafkaShardFactory {
     }
 
     /** The shard's snapshot registry stays empty: replies wait for the commit, and a failure discards the shard. */
-    public GroupCoordinatorShard createShard(ShardScheduler scheduler) {
+    public GroupCoordinatorShard createShard(GroupScheduler scheduler) {
         return new GroupCoordinatorShard.Builder(config, groupConfigs)
                 .withAuthorizerPlugin(Optional.empty())
                 .withLogContext(LOG_CONTEXT)

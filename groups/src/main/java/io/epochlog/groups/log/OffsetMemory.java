@@ -32,7 +32,7 @@ public final class OffsetMemory {
     private final int partitionIndex;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
-    private final ShardTables tables;
+    private final CoordinatorPartitionTables tables;
     private long shareBytes;
     private long shareImageIndex = -1;
 
@@ -41,7 +41,7 @@ public final class OffsetMemory {
             int partitionIndex,
             LiveRecords liveRecords,
             OffsetStore offsets,
-            ShardTables tables) {
+            CoordinatorPartitionTables tables) {
         this.tables = tables;
         this.context = context;
         this.partitionIndex = partitionIndex;

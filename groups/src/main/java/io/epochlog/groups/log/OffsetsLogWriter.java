@@ -29,11 +29,11 @@ public final class OffsetsLogWriter {
     private final EventLoop loop;
     private final GroupSettings settings;
     private final GroupMetrics metrics;
-    private final ShardLog log;
+    private final CoordinatorPartitionLog log;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
     private final PartitionCommitTimes commitTimes;
-    private final ShardTables tables;
+    private final CoordinatorPartitionTables tables;
     private final OffsetsLogContext context;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
     private final PacedTask writeTask;
@@ -63,10 +63,10 @@ public final class OffsetsLogWriter {
 
     public OffsetsLogWriter(
             OffsetsLogContext context,
-            ShardLog log,
+            CoordinatorPartitionLog log,
             LiveRecords liveRecords,
             OffsetStore offsets,
-            ShardTables tables,
+            CoordinatorPartitionTables tables,
             long logSizeBytes) {
         this.tables = tables;
         this.context = context;

@@ -18,25 +18,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state machines of one shard's groups that have members. Any other group gets one for the duration of a request, so
- * that a request which writes no record leaves no state. A failure affects only its own group, and never its offsets.
- * Confined to the group thread.
+ * The state machines of one coordinator partition's groups that have members. Any other group gets one for the duration
+ * of a request, so that a request which writes no record leaves no state. A failure affects only its own group, and
+ * never its offsets. Confined to the group thread.
  */
 final class ActiveGroups {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveGroups.class);
 
     private final GroupThread thread;
-    private final Shard shard;
+    private final CoordinatorPartition coordinatorPartition;
     private final Map<String, GroupMachine> machines = new LinkedHashMap<>();
 
-    ActiveGroups(GroupThread thread, Shard shard) {
+    ActiveGroups(GroupThread thread, CoordinatorPartition coordinatorPartition) {
         this.thread = thread;
-        this.shard = shard;
+        this.coordinatorPartition = coordinatorPartition;
     }
 
     /** Starts the smallest first, so that the memory limit resets the fewest groups. */
     void startGroups() {
-        LiveRecords records = shard.getLiveRecords();
+        LiveRecords records = coordinatorPartition.getLiveRecords();
         records.getGroupIds().stream()
                 .filter(records::hasMembers)
                 .sorted(Comparator.comparingLong(records::getHeapBytes))
@@ -87,7 +87,7 @@ final class ActiveGroups {
         GroupMachine machine = machines.get(groupId);
         if (machine != null) {
             resetGroup(machine, reason);
-            shard.releaseReplies();
+            coordinatorPartition.releaseReplies();
         }
     }
 
@@ -101,13 +101,13 @@ final class ActiveGroups {
         if (runOrReset(machine, task)) {
             finishOperation(machine);
         }
-        shard.releaseReplies();
+        coordinatorPartition.releaseReplies();
     }
 
     private GroupMachine startMachine(String groupId) {
-        GroupMachine machine = new GroupMachine(groupId, thread, shard, this::runBackgroundTask);
+        GroupMachine machine = new GroupMachine(groupId, thread, coordinatorPartition, this::runBackgroundTask);
         machines.put(groupId, machine);
-        LiveRecords records = shard.getLiveRecords();
+        LiveRecords records = coordinatorPartition.getLiveRecords();
         if (!records.getGroupIds().contains(groupId)) {
             machine.start();
             return machine;
@@ -132,7 +132,7 @@ final class ActiveGroups {
         }
         boolean isFirstOperation = machine.getHeapBytes() == 0;
         if (isFirstOperation) {
-            shard.getSuccessorOffsets().handleGroupStart(machine.getGroupId());
+            coordinatorPartition.getSuccessorOffsets().handleGroupStart(machine.getGroupId());
         }
         // Admission cannot foresee assignments, which also grow with the topics.
         MemberMemory memory = thread.getMemberMemory();
@@ -151,7 +151,7 @@ final class ActiveGroups {
             task.run();
             return true;
         } catch (RuntimeException exception) {
-            shard.reportUnexpectedError(exception);
+            coordinatorPartition.reportUnexpectedError(exception);
             resetGroup(machine, "its state machine failed");
             return false;
         }
@@ -161,7 +161,7 @@ final class ActiveGroups {
         LOG.warn("Removing the members of group={}, which keeps its offsets: {}", machine.getGroupId(), reason);
         thread.getMetrics().resets().increment();
         stopMachine(machine);
-        shard.removeGroupRecords(machine.getGroupId());
+        coordinatorPartition.removeGroupRecords(machine.getGroupId());
     }
 
     private void stopMachine(GroupMachine machine) {

@@ -8,8 +8,8 @@ import io.epochlog.groups.common.RegexMatcher;
 import io.epochlog.groups.common.SessionClock;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.group.GroupContext;
+import io.epochlog.groups.kafka.GroupScheduler;
 import io.epochlog.groups.kafka.KafkaShardFactory;
-import io.epochlog.groups.kafka.ShardScheduler;
 import io.epochlog.groups.offsets.PartitionCommitTimes;
 import io.epochlog.groups.transaction.MarkerSender;
 import io.epochlog.metadata.MetadataImage;
@@ -34,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that runs all shards of a broker, and what they share. The constructor and {@link #postTask} are for the
- * state thread, the getters of final fields for both, and the rest for the group thread.
+ * The thread that runs all coordinator partitions of a broker, and what they share. The constructor and
+ * {@link #postTask} are for the state thread, the getters of final fields for both, and the rest for the group thread.
  */
 public final class GroupThread implements GroupContext {
     private static final Logger LOG = LoggerFactory.getLogger(GroupThread.class);
@@ -57,7 +57,7 @@ public final class GroupThread implements GroupContext {
     private final PartitionCommitTimes commitTimes = new PartitionCommitTimes();
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
-    private final Set<Shard> shards = new LinkedHashSet<>();
+    private final Set<CoordinatorPartition> coordinatorPartitions = new LinkedHashSet<>();
     private @Nullable KafkaShardFactory factory;
     private @Nullable TopicCatalog topics;
 
@@ -93,7 +93,8 @@ public final class GroupThread implements GroupContext {
                         "The offsets of the groups that this broker coordinates, without offset gaps.",
                         List.of("group", "topic", "partition"),
                         loop,
-                        sink -> shards.forEach(shard -> shard.collectOffsets(sink))));
+                        sink -> coordinatorPartitions.forEach(
+                                coordinatorPartition -> coordinatorPartition.collectOffsets(sink))));
         runtime.metrics()
                 .registerGaugeFamily(new GaugeFamily(
                         "group_memory_used_percent",
@@ -103,9 +104,10 @@ public final class GroupThread implements GroupContext {
                         sink -> {
                             sink.addSample(memberMemory.getUsedPercent(), "members");
                             sink.addSample(
-                                    shards.stream()
-                                            .mapToLong(shard ->
-                                                    shard.getOffsetMemory().getUsedPercent())
+                                    coordinatorPartitions.stream()
+                                            .mapToLong(coordinatorPartition -> coordinatorPartition
+                                                    .getOffsetMemory()
+                                                    .getUsedPercent())
                                             .max()
                                             .orElse(0),
                                     "offsets");
@@ -208,19 +210,19 @@ public final class GroupThread implements GroupContext {
         }
     }
 
-    void addShard(Shard shard) {
-        shards.add(shard);
+    void addCoordinatorPartition(CoordinatorPartition coordinatorPartition) {
+        coordinatorPartitions.add(coordinatorPartition);
     }
 
-    void removeShard(Shard shard) {
-        shards.remove(shard);
+    void removeCoordinatorPartition(CoordinatorPartition coordinatorPartition) {
+        coordinatorPartitions.remove(coordinatorPartition);
     }
 
     private void startMonitor(
             Metrics registry, PositionMonitor.Check check, RetentionChannel channel, RetentionRequest.Bound bound) {
         Consumer<Consumer<Map<PartitionId, Long>>> source = callback -> postToStateThread(
                 () -> channel.collectBounds(bound, offsets -> postTask(() -> callback.accept(offsets))));
-        loop.execute(new PositionMonitor(loop, registry, check, shards, source)::requestBounds);
+        loop.execute(new PositionMonitor(loop, registry, check, coordinatorPartitions, source)::requestBounds);
     }
 
     /** Initializes the library off the state thread, and ahead of a follower's first failover. */
@@ -228,7 +230,7 @@ public final class GroupThread implements GroupContext {
         topics = new TopicCatalog(MetadataImage.EMPTY);
         factory = new KafkaShardFactory(
                 loop, settings, (topicId, index) -> getTopics().findPreferredLeader(topicId, index));
-        factory.createShard(new ShardScheduler(loop, sessionClock, _ -> {}));
+        factory.createShard(new GroupScheduler(loop, sessionClock, _ -> {}));
     }
 
     private void updateTopics(TopicCatalog nextTopics) {
@@ -238,7 +240,8 @@ public final class GroupThread implements GroupContext {
                 > getTopics().getDeletedNames().lastDeletionIndex();
         topics = nextTopics;
         if (hasDeletion || !delta.isEmpty()) {
-            List.copyOf(shards).forEach(shard -> shard.handleTopicChanges(delta));
+            List.copyOf(coordinatorPartitions)
+                    .forEach(coordinatorPartition -> coordinatorPartition.handleTopicChanges(delta));
         }
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One leadership of an offsets partition: starts sessions until the leadership ends, and holds requests briefly while one
  * loads, since some clients back off for a second after an error. Confined to the state thread.
  */
-public final class OffsetsPartition implements LeaderListener, ShardSession.Listener {
+public final class OffsetsPartition implements LeaderListener, CoordinatorPartitionSession.Listener {
     private static final int LOAD_WAIT_MS = 500;
 
     private final EventLoop loop;
@@ -22,7 +22,7 @@ public final class OffsetsPartition implements LeaderListener, ShardSession.List
     private final PartitionLeader leader;
     private List<PendingRequest<?>> waitingRequests = new ArrayList<>();
     private @Nullable Timer waitTimer;
-    private @Nullable ShardSession session;
+    private @Nullable CoordinatorPartitionSession session;
     /** Null once it has run, or the partition was loaded. */
     private @Nullable Runnable onEndedBeforeLoad;
 
@@ -74,7 +74,7 @@ public final class OffsetsPartition implements LeaderListener, ShardSession.List
         // Sessions learn of commits through their append callbacks.
     }
 
-    /** Members cannot heartbeat meanwhile, so the shard must not keep its session timeouts running. */
+    /** Members cannot heartbeat meanwhile, so the coordinator partition must not keep its session timeouts running. */
     @Override
     public void handleInterruption(PartitionLeader source) {
         if (session != null) {
@@ -104,7 +104,7 @@ public final class OffsetsPartition implements LeaderListener, ShardSession.List
             leader.removeListener(this);
             reportEndBeforeLoad();
         } else if (leader.isServing()) {
-            session = new ShardSession(loop, thread, leader, this);
+            session = new CoordinatorPartitionSession(loop, thread, leader, this);
             session.startLoad();
         } else {
             scheduleSession();

@@ -6,18 +6,19 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 
 /**
- * A request on its way through a shard. Only the first outcome reaches the callback. Confined to the state thread, except
- * that the group thread runs the operation.
+ * A request on its way through a coordinator partition. Only the first outcome reaches the callback. Confined to the
+ * state thread, except that the group thread runs the operation.
  */
 public final class PendingRequest<T> {
-    private final Shard.Operation<T> operation;
+    private final CoordinatorPartition.Operation<T> operation;
     private final Function<ApiError, T> errorResponse;
     private final Consumer<T> callback;
     private boolean confirmationRequired;
     private boolean errorConfirmationRequired;
     private boolean finished;
 
-    public PendingRequest(Shard.Operation<T> operation, Function<ApiError, T> errorResponse, Consumer<T> callback) {
+    public PendingRequest(
+            CoordinatorPartition.Operation<T> operation, Function<ApiError, T> errorResponse, Consumer<T> callback) {
         this.operation = operation;
         this.errorResponse = errorResponse;
         this.callback = callback;
@@ -39,7 +40,7 @@ public final class PendingRequest<T> {
         return confirmationRequired || (failed && errorConfirmationRequired);
     }
 
-    Shard.Operation<T> getOperation() {
+    CoordinatorPartition.Operation<T> getOperation() {
         return operation;
     }
 

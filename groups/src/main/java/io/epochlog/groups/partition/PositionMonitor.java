@@ -32,7 +32,7 @@ final class PositionMonitor {
 
     private final EventLoop loop;
     private final Check check;
-    private final Collection<Shard> shards;
+    private final Collection<CoordinatorPartition> coordinatorPartitions;
     private final Consumer<Consumer<Map<PartitionId, Long>>> boundSource;
     private Map<Reader, Long> reportedCounts = Map.of();
 
@@ -58,11 +58,11 @@ final class PositionMonitor {
             EventLoop loop,
             Metrics metrics,
             Check check,
-            Collection<Shard> shards,
+            Collection<CoordinatorPartition> coordinatorPartitions,
             Consumer<Consumer<Map<PartitionId, Long>>> boundSource) {
         this.loop = loop;
         this.check = check;
-        this.shards = shards;
+        this.coordinatorPartitions = coordinatorPartitions;
         this.boundSource = boundSource;
         metrics.registerGaugeFamily(new GaugeFamily(
                 check.metricName(),
@@ -75,7 +75,7 @@ final class PositionMonitor {
     }
 
     void requestBounds() {
-        if (shards.isEmpty()) {
+        if (coordinatorPartitions.isEmpty()) {
             reportedCounts = Map.of();
             loop.scheduleMs(check.pauseMs(), this::requestBounds);
         } else {
@@ -85,28 +85,28 @@ final class PositionMonitor {
 
     private final class Pass {
         private final Map<PartitionId, Long> bounds;
-        private final Deque<Shard> remainingShards;
+        private final Deque<CoordinatorPartition> remainingCoordinatorPartitions;
         private final Map<Reader, Long> counts = new LinkedHashMap<>();
         private OffsetStore.@Nullable Cursor cursor;
 
         Pass(Map<PartitionId, Long> bounds) {
             this.bounds = bounds;
-            remainingShards = new ArrayDeque<>(bounds.isEmpty() ? List.of() : shards);
+            remainingCoordinatorPartitions = new ArrayDeque<>(bounds.isEmpty() ? List.of() : coordinatorPartitions);
         }
 
         void runStep() {
-            for (int count = 0; count < BLOCKS_PER_STEP && !remainingShards.isEmpty(); count++) {
-                Shard shard = remainingShards.getFirst();
+            for (int count = 0; count < BLOCKS_PER_STEP && !remainingCoordinatorPartitions.isEmpty(); count++) {
+                CoordinatorPartition coordinatorPartition = remainingCoordinatorPartitions.getFirst();
                 if (cursor == null) {
-                    cursor = shard.getOffsets().createCursor();
-                } else if (cursor.hasNextBlock() && shards.contains(shard)) {
-                    addBlock(shard.getTopics(), cursor.readNextBlock());
+                    cursor = coordinatorPartition.getOffsets().createCursor();
+                } else if (cursor.hasNextBlock() && coordinatorPartitions.contains(coordinatorPartition)) {
+                    addBlock(coordinatorPartition.getTopics(), cursor.readNextBlock());
                 } else {
                     cursor = null;
-                    remainingShards.removeFirst();
+                    remainingCoordinatorPartitions.removeFirst();
                 }
             }
-            if (remainingShards.isEmpty()) {
+            if (remainingCoordinatorPartitions.isEmpty()) {
                 reportCounts();
             } else {
                 loop.scheduleMs(STEP_INTERVAL_MS, this::runStep);

@@ -15,15 +15,16 @@ import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * R11: the released offsets of one shard's protected groups. A released offset never exceeds an offset that its group has
- * committed or may still commit in an open transaction, and no later commit may go below it. Confined to the group thread.
+ * R11: the released offsets of one coordinator partition's protected groups. A released offset never exceeds an offset
+ * that its group has committed or may still commit in an open transaction, and no later commit may go below it.
+ * Confined to the group thread.
  */
 public final class ReleasedOffsets {
-    private final Shard shard;
+    private final CoordinatorPartition coordinatorPartition;
     private final RecordTable<ReleasedOffset.Key, ReleasedOffset> table;
 
-    ReleasedOffsets(Shard shard, RecordTable<ReleasedOffset.Key, ReleasedOffset> table) {
-        this.shard = shard;
+    ReleasedOffsets(CoordinatorPartition coordinatorPartition, RecordTable<ReleasedOffset.Key, ReleasedOffset> table) {
+        this.coordinatorPartition = coordinatorPartition;
         this.table = table;
     }
 
@@ -43,7 +44,7 @@ public final class ReleasedOffsets {
                     : offset > stored.offset()
                             || (request.metadataIndex() > stored.metadataIndex()
                                     && request.metadataIndex()
-                                            > shard.getTopics().version())) {
+                                            > coordinatorPartition.getTopics().version())) {
                 table.putValue(
                         key,
                         new ReleasedOffset(
@@ -68,10 +69,12 @@ public final class ReleasedOffsets {
                 continue;
             }
             long releasedOffset = limitToPosition(released.key(), released.offset());
-            long resumeOffset =
-                    shard.getTopics().resolveOffset(commit.topicId(), entry.partitionIndex(), entry.offset());
+            long resumeOffset = coordinatorPartition
+                    .getTopics()
+                    .resolveOffset(commit.topicId(), entry.partitionIndex(), entry.offset());
             if (skipGap(released.key(), resumeOffset) < releasedOffset) {
-                throw shard.getThread()
+                throw coordinatorPartition
+                        .getThread()
                         .recordRefusal(
                                 Errors.OFFSET_OUT_OF_RANGE,
                                 "a protected group cannot commit offset=" + entry.offset() + " of " + commit.topicName()
@@ -83,7 +86,7 @@ public final class ReleasedOffsets {
 
     /** Throws if the group protects the topic: without its offsets, a default consumer would skip to the log end. */
     public void checkRemoval(String groupId, String topicName) {
-        if (shard.getTopics().isProtectedBy(topicName, groupId)) {
+        if (coordinatorPartition.getTopics().isProtectedBy(topicName, groupId)) {
             throw Errors.POLICY_VIOLATION.exception();
         }
     }
@@ -96,7 +99,7 @@ public final class ReleasedOffsets {
     }
 
     private boolean isInEffect(ReleasedOffset released) {
-        TopicCatalog topics = shard.getTopics();
+        TopicCatalog topics = coordinatorPartition.getTopics();
         String topicName = topics.findTopicName(released.key().partitionId().topicId());
         return topics.version() < released.metadataIndex()
                 || (topicName != null
@@ -109,18 +112,22 @@ public final class ReleasedOffsets {
     }
 
     private long skipGap(ReleasedOffset.Key key, long offset) {
-        String topicName = shard.getTopics().findTopicName(key.partitionId().topicId());
+        String topicName =
+                coordinatorPartition.getTopics().findTopicName(key.partitionId().topicId());
         return topicName == null
                 ? offset
-                : shard.getTopics()
+                : coordinatorPartition
+                        .getTopics()
                         .getGaps(topicName, key.partitionId().index())
                         .skipForward(offset);
     }
 
     private long findReleasableOffset(ReleasedOffset.Key key) {
         int index = key.partitionId().index();
-        String topicName = shard.getTopics().findTopicName(key.partitionId().topicId());
-        TopicOffsets stored = topicName == null ? null : shard.getOffsets().findTopic(key.groupId(), topicName);
+        String topicName =
+                coordinatorPartition.getTopics().findTopicName(key.partitionId().topicId());
+        TopicOffsets stored =
+                topicName == null ? null : coordinatorPartition.getOffsets().findTopic(key.groupId(), topicName);
         if (stored == null
                 || !TopicCatalog.toUuid(stored.getTopicId())
                         .equals(key.partitionId().topicId())) {
@@ -129,13 +136,15 @@ public final class ReleasedOffsets {
         CommittedOffset committed = stored.findOffsets(List.of(index)).get(index);
         return committed == null
                 ? 0
-                : shard.getTopics()
+                : coordinatorPartition
+                        .getTopics()
                         .resolveOffset(
                                 stored.getTopicId(),
                                 index,
                                 Math.min(
                                         committed.offset(),
-                                        shard.getTransactions()
+                                        coordinatorPartition
+                                                .getTransactions()
                                                 .getPendingOffsets()
                                                 .findLowestOffset(key.groupId(), stored.getTopicName(), index)));
     }

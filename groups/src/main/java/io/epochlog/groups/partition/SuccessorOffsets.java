@@ -1,6 +1,6 @@
 package io.epochlog.groups.partition;
 
-import io.epochlog.groups.log.ShardTables;
+import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.DeletionMarker;
 import io.epochlog.groups.offsets.OffsetChange;
@@ -34,7 +34,7 @@ public final class SuccessorOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(SuccessorOffsets.class);
     private static final long DELETION_INDEX_KEY = 0;
 
-    private final Shard shard;
+    private final CoordinatorPartition coordinatorPartition;
     private final ActiveGroups groups;
     private final RecordTable<DeletionMarker, DeletionMarker> markers;
     private final RecordTable<Long, Long> deletionIndex;
@@ -42,8 +42,9 @@ public final class SuccessorOffsets {
     /** Below feature version 4, the log cannot hold these markers. */
     private final Map<String, Set<String>> markedNamesByGroupId = new LinkedHashMap<>();
 
-    SuccessorOffsets(Shard shard, ActiveGroups groups, ShardTables tables) {
-        this.shard = shard;
+    SuccessorOffsets(
+            CoordinatorPartition coordinatorPartition, ActiveGroups groups, CoordinatorPartitionTables tables) {
+        this.coordinatorPartition = coordinatorPartition;
         this.groups = groups;
         markers = tables.deletionMarkers();
         deletionIndex = tables.deletionIndex();
@@ -53,10 +54,10 @@ public final class SuccessorOffsets {
     /** Must precede the removal of deleted topics' offsets, and every operation of a group on the current topics. */
     void reviewTopics() {
         markRecordedDeletions();
-        if (shard.getTopics().mayHaveUnrecordedDeletions()) {
+        if (coordinatorPartition.getTopics().mayHaveUnrecordedDeletions()) {
             for (String groupId : groups.getGroupIds()) {
                 UnrecordedDeletions.selectDeletedNames(
-                                shard, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
+                                coordinatorPartition, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
                         .forEach(topicName -> addMarker(groupId, topicName));
             }
         }
@@ -64,14 +65,15 @@ public final class SuccessorOffsets {
         for (DeletionMarker marker : listMarkers()) {
             TopicMetadata successor = findSuccessor(marker);
             if (successor != null && groups.getGroupIds().contains(marker.groupId())) {
-                if (shard.getTopics().mayReuseOffsets(successor)) {
+                if (coordinatorPartition.getTopics().mayReuseOffsets(successor)) {
                     staleGroupIds.add(marker.groupId());
                 }
                 if (tryReplaceMarker(marker)) {
                     continue;
                 }
             }
-            if (shard.getTopics().getFeatureVersion() >= FeatureVersion.V4 && markers.findValue(marker) == null) {
+            if (coordinatorPartition.getTopics().getFeatureVersion() >= FeatureVersion.V4
+                    && markers.findValue(marker) == null) {
                 markers.putValue(marker, marker);
             }
         }
@@ -111,8 +113,8 @@ public final class SuccessorOffsets {
         List<CommittedOffset> offsets = listFirstOffsets(groupId, successor, indexes);
         if (!offsets.isEmpty()) {
             OffsetChange commit = new OffsetChange(groupId, topicName, successor.id(), offsets, false);
-            shard.getOffsetMemory().checkCommits(List.of(commit));
-            shard.getWriter().addOffsetChange(commit);
+            coordinatorPartition.getOffsetMemory().checkCommits(List.of(commit));
+            coordinatorPartition.getWriter().addOffsetChange(commit);
         }
         removeMarker(marker);
     }
@@ -126,13 +128,17 @@ public final class SuccessorOffsets {
             return List.of();
         }
         Map<Integer, CommittedOffset> stored =
-                shard.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
-        boolean hasInitialGap = shard.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
+                coordinatorPartition.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
+        boolean hasInitialGap =
+                coordinatorPartition.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
         return indexes.stream()
                 .filter(index -> index >= 0 && index < topic.partitionCount())
                 .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
                 .map(index -> new CommittedOffset(
-                        index, hasInitialGap ? 0 : shard.getTopics().getStartOffset(topic.id(), index), -1, ""))
+                        index,
+                        hasInitialGap ? 0 : coordinatorPartition.getTopics().getStartOffset(topic.id(), index),
+                        -1,
+                        ""))
                 .toList();
     }
 
@@ -147,12 +153,15 @@ public final class SuccessorOffsets {
     }
 
     private @Nullable TopicMetadata findSuccessor(DeletionMarker marker) {
-        return shard.getTopics().topicMetadata(marker.topicName()).orElse(null);
+        return coordinatorPartition
+                .getTopics()
+                .topicMetadata(marker.topicName())
+                .orElse(null);
     }
 
     /** Offsets count like a subscription: their consumer can be stopped, or have unsubscribed because it saw the deletion first. */
     private void markRecordedDeletions() {
-        DeletedNames deletedNames = shard.getTopics().getDeletedNames();
+        DeletedNames deletedNames = coordinatorPartition.getTopics().getDeletedNames();
         long markedIndex = Objects.requireNonNullElse(deletionIndex.findValue(DELETION_INDEX_KEY), 0L);
         if (deletedNames.lastDeletionIndex() <= markedIndex) {
             return;
@@ -162,7 +171,8 @@ public final class SuccessorOffsets {
                         groups.getGroupIds().stream()
                                 .flatMap(groupId -> getSubscribedNames(groupId).stream()
                                         .map(topicName -> new DeletionMarker(groupId, topicName))),
-                        shard.getOffsets()
+                        coordinatorPartition
+                                .getOffsets()
                                 .streamTopics()
                                 .map(topic -> new DeletionMarker(topic.getGroupId(), topic.getTopicName())))
                 .filter(marker -> deletedNames.getDeletionIndex(marker.topicName()) > markedIndex)
@@ -179,11 +189,11 @@ public final class SuccessorOffsets {
 
     /** R15: any number of topics can be deleted and never recreated. */
     private void limitMarkerBytes() {
-        long maxBytes = shard.getOffsetMemory().getMaxMarkerBytes();
+        long maxBytes = coordinatorPartition.getOffsetMemory().getMaxMarkerBytes();
         while (markers.getHeapBytes() > maxBytes) {
             DeletionMarker oldest = markers.getValues().iterator().next();
             removeMarker(oldest);
-            shard.getThread().getMetrics().droppedMarkers().increment();
+            coordinatorPartition.getThread().getMetrics().droppedMarkers().increment();
             LOG.warn(
                     "Dropped the deletion marker of group={} in topic={} above maxBytes={}, a share of"
                             + " group.offsets.max.bytes; auto.offset.reset applies to that group in a recreated topic",

@@ -39,13 +39,15 @@ final class UnrecordedDeletions {
     }
 
     /** Returns those {@code topicNames} under which the group may have offsets, an assignment or positions in such a topic. */
-    static Set<String> selectDeletedNames(Shard shard, String groupId, @Nullable Group group, Set<String> topicNames) {
-        TopicCatalog topics = shard.getTopics();
+    static Set<String> selectDeletedNames(
+            CoordinatorPartition coordinatorPartition, String groupId, @Nullable Group group, Set<String> topicNames) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
         UnrecordedDeletions search = new UnrecordedDeletions(topics);
-        shard.getOffsets()
+        coordinatorPartition
+                .getOffsets()
                 .listTopics(groupId)
                 .forEach(topic -> search.addIfDeleted(topic.getTopicName(), topic.getTopicId()));
-        for (LiveRecords.Entry entry : shard.getLiveRecords().listEntries(groupId)) {
+        for (LiveRecords.Entry entry : coordinatorPartition.getLiveRecords().listEntries(groupId)) {
             switch (entry.getRecord().value().message()) {
                 case GroupMetadataValue generation -> {
                     search.readFields(generation);

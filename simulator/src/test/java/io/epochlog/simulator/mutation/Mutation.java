@@ -190,7 +190,7 @@ enum Mutation {
     ABORTED_OFFSET_TAKES_EFFECT(
             "stable offset",
             Patch.replaceCall(
-                    "groups.partition.ShardTransactions#endPendingOffsets -> endTransaction",
+                    "groups.partition.CoordinatorPartitionTransactions#endPendingOffsets -> endTransaction",
                     (code, call) -> code.pop().iconst_1().with(call))),
     OLD_INSTANCE_IS_NOT_FENCED(
             "was fenced",

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Routes requests to the offsets partitions that this broker leads. The group thread starts once the broker holds a replica
  * of one. Confined to the state thread.
  */
-public final class ShardRouter {
+public final class CoordinatorPartitionRouter {
     private final NodeRuntime runtime;
     private final GroupSettings settings;
     private final GroupMetrics metrics;
@@ -38,7 +38,7 @@ public final class ShardRouter {
     private final Map<PartitionId, Long> incompleteListingEndTimesMs = new TreeMap<>();
     private @Nullable GroupThread thread;
 
-    public ShardRouter(
+    public CoordinatorPartitionRouter(
             NodeRuntime runtime,
             GroupSettings settings,
             ControllerChannel controller,
@@ -76,13 +76,14 @@ public final class ShardRouter {
                         .anyMatch(state -> state.replicas().contains(runtime.nodeId()))) {
             getOrStartThread();
         }
-        if (thread != null && update.records().stream().anyMatch(ShardRouter::affectsIdleShards)) {
+        if (thread != null
+                && update.records().stream().anyMatch(CoordinatorPartitionRouter::affectsIdleCoordinatorPartitions)) {
             thread.postImage();
         }
     }
 
     /** A session must not expire before {@link SuccessorOffsets} sees a deletion or creation, and the committed offset gauge subtracts gaps. */
-    private static boolean affectsIdleShards(MetadataRecord record) {
+    private static boolean affectsIdleCoordinatorPartitions(MetadataRecord record) {
         return record instanceof MetadataRecord.PutTopic
                 || record instanceof MetadataRecord.PutDeletedName
                 || (record instanceof MetadataRecord.PutPartition put

@@ -1,6 +1,6 @@
 package io.epochlog.groups.partition;
 
-import io.epochlog.groups.log.ShardTables;
+import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.transaction.PendingOffsets;
 import io.epochlog.groups.transaction.Transaction;
@@ -18,12 +18,15 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's two parts in transactions: coordinator of its transactional IDs, and partition for its groups' offsets. Group thread only. */
-public final class ShardTransactions implements TransactionHost {
+/**
+ * A coordinator partition's two parts in transactions: coordinator of its transactional IDs, and partition for its
+ * groups' offsets. Group thread only.
+ */
+public final class CoordinatorPartitionTransactions implements TransactionHost {
     private static final long REVIEW_INTERVAL_MS = 10_000;
 
     private final GroupThread thread;
-    private final Shard shard;
+    private final CoordinatorPartition coordinatorPartition;
     private final PartitionId partitionId;
     private final TransactionCoordinator coordinator;
     private final PendingOffsets pendingOffsets;
@@ -34,9 +37,13 @@ public final class ShardTransactions implements TransactionHost {
     /** Also read on the state thread. */
     private volatile boolean closed;
 
-    ShardTransactions(GroupThread thread, Shard shard, PartitionId partitionId, ShardTables tables) {
+    CoordinatorPartitionTransactions(
+            GroupThread thread,
+            CoordinatorPartition coordinatorPartition,
+            PartitionId partitionId,
+            CoordinatorPartitionTables tables) {
         this.thread = thread;
-        this.shard = shard;
+        this.coordinatorPartition = coordinatorPartition;
         this.partitionId = partitionId;
         coordinator = new TransactionCoordinator(
                 thread.getLoop(),
@@ -79,15 +86,15 @@ public final class ShardTransactions implements TransactionHost {
     public void endPendingOffsets(PendingOffsets.Owner owner, boolean committed) {
         for (OffsetChange change : pendingOffsets.endTransaction(owner, committed)) {
             // A commit for a deleted topic would replace the offsets of a new one with its name.
-            if (!shard.getTopics().isTopicDeleted(change.topicId())) {
-                shard.getWriter().addOffsetChange(change);
+            if (!coordinatorPartition.getTopics().isTopicDeleted(change.topicId())) {
+                coordinatorPartition.getWriter().addOffsetChange(change);
             }
         }
     }
 
     @Override
     public void runAfterCommit(Runnable task) {
-        shard.getWriter().runAfterCommit(task);
+        coordinatorPartition.getWriter().runAfterCommit(task);
     }
 
     @Override
@@ -105,19 +112,19 @@ public final class ShardTransactions implements TransactionHost {
     public long sumForcedEpochs(List<PartitionId> partitionIds) {
         long sum = 0;
         for (PartitionId id : partitionIds) {
-            sum += shard.getTopics().getLastForcedEpoch(id) + 1L;
+            sum += coordinatorPartition.getTopics().getLastForcedEpoch(id) + 1L;
         }
         return sum;
     }
 
     @Override
     public int getLastForcedEpoch() {
-        return shard.getTopics().getLastForcedEpoch(partitionId);
+        return coordinatorPartition.getTopics().getLastForcedEpoch(partitionId);
     }
 
     @Override
     public long getMaxHeapBytes() {
-        return shard.getOffsetMemory().getMaxRegistrationBytes();
+        return coordinatorPartition.getOffsetMemory().getMaxRegistrationBytes();
     }
 
     @Override
@@ -152,7 +159,7 @@ public final class ShardTransactions implements TransactionHost {
     private void runIfOpen(Runnable task) {
         if (!closed) {
             task.run();
-            shard.releaseReplies();
+            coordinatorPartition.releaseReplies();
         }
     }
 }

@@ -9,14 +9,14 @@ import io.epochlog.runtime.codec.Codec;
 import java.util.List;
 
 /** The {@link RecordTable}s of one offsets partition. Key types -1 and -2 belong to {@link OffsetRecords}. */
-public record ShardTables(
+public record CoordinatorPartitionTables(
         RecordTable<String, ProducerRegistration> registrations,
         RecordTable<Long, PendingOffset> pendingOffsets,
         RecordTable<ReleasedOffset.Key, ReleasedOffset> releasedOffsets,
         RecordTable<DeletionMarker, DeletionMarker> deletionMarkers,
         RecordTable<Long, Long> deletionIndex) {
-    public static ShardTables createEmpty() {
-        return new ShardTables(
+    public static CoordinatorPartitionTables createEmpty() {
+        return new CoordinatorPartitionTables(
                 new RecordTable<>(
                         -3, String.class, ProducerRegistration.CODEC, ProducerRegistration::estimateHeapBytes),
                 new RecordTable<>(-4, long.class, PendingOffset.CODEC, offset -> offset.estimateHeapBytes()),

@@ -1,7 +1,7 @@
 package io.epochlog.groups.partition;
 
+import io.epochlog.groups.log.CoordinatorPartitionLog;
 import io.epochlog.groups.log.OffsetsLogFormat;
-import io.epochlog.groups.log.ShardLog;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
@@ -20,17 +20,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to load and serve an offsets partition. It ends with the first failed append or read, or the first
- * interruption of the leadership: the log's content is then uncertain, so the shard is discarded. Confined to the state
- * thread, except for {@link Link}.
+ * interruption of the leadership: the log's content is then uncertain, so the coordinator partition is discarded.
+ * Confined to the state thread, except for {@link Link}.
  */
-final class ShardSession {
-    private static final Logger LOG = LoggerFactory.getLogger(ShardSession.class);
+final class CoordinatorPartitionSession {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorPartitionSession.class);
 
     private final EventLoop loop;
     private final GroupThread thread;
     private final PartitionLeader leader;
     private final Listener listener;
-    private final ShardLoader loader;
+    private final CoordinatorPartitionLoader loader;
     private final long startNanos;
     private final Set<PendingRequest<?>> pendingRequests = new LinkedHashSet<>();
     private boolean loaded;
@@ -43,7 +43,7 @@ final class ShardSession {
     }
 
     /** The group thread's side of the session. */
-    private final class Link implements ShardLog {
+    private final class Link implements CoordinatorPartitionLog {
         @Override
         public void appendBatches(List<ByteBuffer> batches, LongConsumer onCommitted) {
             thread.postToStateThread(() -> appendInOrder(
@@ -61,18 +61,19 @@ final class ShardSession {
         }
     }
 
-    ShardSession(EventLoop loop, GroupThread thread, PartitionLeader leader, Listener listener) {
+    CoordinatorPartitionSession(EventLoop loop, GroupThread thread, PartitionLeader leader, Listener listener) {
         this.loop = loop;
         this.thread = thread;
         this.leader = leader;
         this.listener = listener;
-        this.loader = new ShardLoader(thread);
+        this.loader = new CoordinatorPartitionLoader(thread);
         this.startNanos = loop.getMonotonicNanos();
     }
 
     /**
      * H25: commits an empty write and loads up to it. That write follows everything that an earlier leader or session
-     * appended, so the shard sees the whole log, all of it committed, however stale the high watermark was.
+     * appended, so the coordinator partition sees the whole log, all of it committed, however stale the high watermark
+     * was.
      */
     void startLoad() {
         thread.postTask(() -> {
@@ -90,7 +91,7 @@ final class ShardSession {
 
     <T> void submitRequest(PendingRequest<T> request) {
         pendingRequests.add(request);
-        thread.postTask(() -> loader.getShard()
+        thread.postTask(() -> loader.getCoordinatorPartition()
                 .runOperation(
                         request.getOperation(),
                         response -> postIfOpen(() -> sendReply(request, false, () -> request.complete(response))),
@@ -110,7 +111,7 @@ final class ShardSession {
                     leader.getPartitionId().index(),
                     reason);
         }
-        thread.postTask(loader::closeShard);
+        thread.postTask(loader::closeCoordinatorPartition);
         listener.handleClosed();
         List<PendingRequest<?>> failedRequests = List.copyOf(pendingRequests);
         pendingRequests.clear();
@@ -158,7 +159,7 @@ final class ShardSession {
     private void readLog(long offset, long endOffset) {
         if (offset >= endOffset) {
             thread.postTask(() -> {
-                loader.startShard(leader.getPartitionId(), new Link());
+                loader.startCoordinatorPartition(leader.getPartitionId(), new Link());
                 postIfOpen(this::finishLoad);
             });
             return;

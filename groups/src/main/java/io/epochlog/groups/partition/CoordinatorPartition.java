@@ -3,11 +3,11 @@ package io.epochlog.groups.partition;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.group.GroupHost;
 import io.epochlog.groups.group.GroupMachine;
+import io.epochlog.groups.log.CoordinatorPartitionLog;
+import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.log.LiveRecords;
 import io.epochlog.groups.log.OffsetMemory;
 import io.epochlog.groups.log.OffsetsLogWriter;
-import io.epochlog.groups.log.ShardLog;
-import io.epochlog.groups.log.ShardTables;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The state reflects every record that was added to the log, committed or not. Every reply, also of a read, is held
  * until the records before it are committed, so no client sees state that a failure can undo.
  */
-public final class Shard implements GroupHost {
+public final class CoordinatorPartition implements GroupHost {
     private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
@@ -50,8 +50,8 @@ public final class Shard implements GroupHost {
     private final OffsetMemory offsetMemory;
     private final OffsetsLogWriter writer;
     private final ActiveGroups activeGroups;
-    private final ShardTables tables;
-    private final ShardTransactions transactions;
+    private final CoordinatorPartitionTables tables;
+    private final CoordinatorPartitionTransactions transactions;
     private final ReleasedOffsets releasedOffsets;
     private final SuccessorOffsets successorOffsets;
     private final BlockedRequests blockedRequests = new BlockedRequests();
@@ -62,16 +62,16 @@ public final class Shard implements GroupHost {
 
     /** A request's work on the group thread. It completes {@code reply}, now or in a later operation, or throws. */
     public interface Operation<T> {
-        void run(Shard shard, CompletableFuture<T> reply);
+        void run(CoordinatorPartition coordinatorPartition, CompletableFuture<T> reply);
     }
 
-    Shard(
+    CoordinatorPartition(
             GroupThread thread,
             PartitionId partitionId,
-            ShardLog log,
+            CoordinatorPartitionLog log,
             LiveRecords liveRecords,
             OffsetStore offsets,
-            ShardTables tables,
+            CoordinatorPartitionTables tables,
             long logSizeBytes) {
         this.thread = thread;
         this.loadNanos = thread.getLoop().getMonotonicNanos();
@@ -84,7 +84,7 @@ public final class Shard implements GroupHost {
         this.activeGroups = new ActiveGroups(thread, this);
         this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
         this.successorOffsets = new SuccessorOffsets(this, activeGroups, tables);
-        this.transactions = new ShardTransactions(thread, this, partitionId, tables);
+        this.transactions = new CoordinatorPartitionTransactions(thread, this, partitionId, tables);
     }
 
     /** Starts a new session timeout for every member. */
@@ -96,7 +96,7 @@ public final class Shard implements GroupHost {
         offsets.removeEmptyGroups();
         transactions.startTasks();
         scheduleExpiry();
-        thread.addShard(this);
+        thread.addCoordinatorPartition(this);
         thread.getUnloadedGroups().removePartition(partitionIndex);
     }
 
@@ -108,11 +108,11 @@ public final class Shard implements GroupHost {
             activeGroups.stopGroups();
             transactions.stopTasks();
             Objects.requireNonNull(expiryTimer).cancel();
-            thread.removeShard(this);
+            thread.removeCoordinatorPartition(this);
         }
     }
 
-    /** Runs {@code operation}. At most one callback runs, and none if the shard is closed first. */
+    /** Runs {@code operation}. At most one callback runs, and none if the coordinator partition is closed first. */
     <T> void runOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
         if (closed) {
             return;
@@ -190,11 +190,11 @@ public final class Shard implements GroupHost {
         return successorOffsets;
     }
 
-    public ShardTables getTables() {
+    public CoordinatorPartitionTables getTables() {
         return tables;
     }
 
-    public ShardTransactions getTransactions() {
+    public CoordinatorPartitionTransactions getTransactions() {
         return transactions;
     }
 

@@ -15,7 +15,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
  * different groups can be equal, and groups must not share a scheduler. Failed operations are not retried. Confined to the
  * group thread.
  */
-public final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord> {
+public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord> {
     private final EventLoop loop;
     private final SessionClock clock;
     private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
@@ -46,7 +46,7 @@ public final class ShardScheduler implements CoordinatorTimer<CoordinatorRecord>
         }
     }
 
-    public ShardScheduler(EventLoop loop, SessionClock clock, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
+    public GroupScheduler(EventLoop loop, SessionClock clock, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
         this.loop = loop;
         this.clock = clock;
         this.runner = runner;
