@@ -5,19 +5,23 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Checks the direction of module dependencies, and the purity that lets the simulator run production code. */
+/** Checks module dependencies, package structure, and the purity that lets the simulator run production code. */
 class ArchitectureTest {
     /** Lowest first. A package may depend only on those before it. */
     private static final List<String> PACKAGE_ORDER = List.of(
@@ -37,6 +41,38 @@ class ArchitectureTest {
             "bench",
             "simulator",
             "cli");
+
+    private static final int MAX_FILES_PER_PACKAGE = 35;
+
+    /** Their classes are public only for the other packages of the same module. */
+    private static final Map<String, List<String>> INTERNAL_PACKAGES_BY_MODULE = Map.of(
+            "raft", List.of("store", "peer"),
+            "storage",
+                    List.of(
+                            "segment",
+                            "reader",
+                            "manifest",
+                            "executor",
+                            "wal",
+                            "log",
+                            "checkpoint",
+                            "repair",
+                            "scrub",
+                            "compaction",
+                            "partition"),
+            "replication", List.of("follower", "append", "leader"),
+            "controller",
+                    List.of(
+                            "protocol",
+                            "state",
+                            "health",
+                            "election",
+                            "balance",
+                            "admin",
+                            "membership",
+                            "quorum",
+                            "publish"),
+            "groups", List.of("common", "offsets", "transaction", "log", "group", "partition"));
 
     private static final String[] IO_FREE_PACKAGES = expandPackages(
             "runtime", "metadata", "raft", "storage", "replication", "controller", "groups", "kafka", "broker");
@@ -88,8 +124,32 @@ class ArchitectureTest {
     }
 
     @Test
-    void kafkaApiPackagesHaveNoCycle() {
-        slices().matching("io.epochlog.kafka.(*)..").should().beFreeOfCycles().check(CLASSES);
+    void packagesHaveNoCycle() {
+        slices().matching("io.epochlog.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void packagesStayWithinSizeLimit() {
+        Map<String, Long> fileCountsByPackage = CLASSES.stream()
+                .filter(JavaClass::isTopLevelClass)
+                .collect(Collectors.groupingBy(JavaClass::getPackageName, Collectors.counting()));
+
+        assertThat(fileCountsByPackage)
+                .isNotEmpty()
+                .allSatisfy((name, fileCount) -> assertThat(fileCount)
+                        .as("files in package=%s", name)
+                        .isLessThanOrEqualTo(MAX_FILES_PER_PACKAGE));
+    }
+
+    @Test
+    void internalPackagesStayInTheirModules() {
+        INTERNAL_PACKAGES_BY_MODULE.forEach((module, names) -> names.forEach(name -> {
+            String packageName = "io.epochlog." + module + "." + name;
+            assertThat(CLASSES.containPackage(packageName))
+                    .as("package=%s exists", packageName)
+                    .isTrue();
+            confineLibrary(packageName + "..", module);
+        }));
     }
 
     @Test
