@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $value }} brokers are much slower than their peers, and have left their in-sync sets.'
+      - alert: EpochlogWatchdogInactive
+        expr: epochlog_watchdog_active == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'If {{ $labels.instance }} freezes, its clients wait for their request timeout. Its log has the cause.'
       - alert: EpochlogReplicaStopped
         expr: epochlog_stopped_replicas > 0
         labels: {severity: critical}

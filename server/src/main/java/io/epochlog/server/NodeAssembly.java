@@ -24,6 +24,7 @@ import io.epochlog.server.disk.FileDisk;
 import io.epochlog.server.disk.TmpfsProofDirectory;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
+import io.epochlog.server.loop.Transport;
 import io.epochlog.server.loop.UtilizationSampler;
 import io.epochlog.server.loop.WorkerThreads;
 import io.epochlog.server.monitoring.MonitoringServer;
@@ -33,13 +34,14 @@ import io.epochlog.server.monitoring.StallMonitor;
 import io.epochlog.server.os.CompilerThreads;
 import io.epochlog.server.os.DataPathThreads;
 import io.epochlog.server.os.Linux;
-import io.epochlog.server.os.NativeCodecs;
+import io.epochlog.server.os.NativeLibraryDirectory;
 import io.epochlog.server.peer.TcpPeerNetwork;
 import io.epochlog.server.security.NodeSecurity;
 import io.epochlog.server.watchdog.Watchdog;
 import io.epochlog.storage.common.AdoptionSettings;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.record.CompressionCodecs;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -73,6 +75,7 @@ final class NodeAssembly {
     private final Consumer<Throwable> failureHandler;
     private final PrometheusMetrics metrics;
     private final NodeSecurity security;
+    private final Transport transport;
     private final IoLoop stateLoop;
     private final TcpPeerNetwork network;
     private final ClientLimits clientLimits;
@@ -90,9 +93,15 @@ final class NodeAssembly {
             // On one core, the compiler would otherwise take a quarter of the time until the broker serves.
             CompilerThreads.lowerPriority();
         }
-        security = NodeSecurity.load(config);
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
         Linux.denyAccessToOthers(config.getDataDirectory());
+        try (var _ = new NativeLibraryDirectory(config.getDataDirectory())) {
+            security = NodeSecurity.load(config);
+            transport = config.selectTransport();
+            if (config.isBroker()) {
+                CompressionCodecs.loadNativeCodecs();
+            }
+        }
         metrics = new PrometheusMetrics(config.getMaxSeriesCount());
         NodeMetrics.registerMetrics(
                 metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk, security.certificateExpiry());
@@ -178,8 +187,7 @@ final class NodeAssembly {
                         .withBrokerConfig(config.getEntries())
                         .withSecurity(security.settings()));
         List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
-        NativeCodecs.loadCodecs(config.getDataDirectory());
-        Watchdog watchdog = new Watchdog(metrics, exitReport);
+        Watchdog watchdog = new Watchdog(exitReport);
         network.setControlAddressListener(watchdog::trackController);
         BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
         startedBroker = broker;
@@ -201,7 +209,7 @@ final class NodeAssembly {
 
         if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
             listener.setConnectionTracker(watchdog::trackConnection);
-            watchdog.startProcess(stateLoop, kafkaPorts);
+            watchdog.startProcess(stateLoop, kafkaPorts, metrics);
         }
         for (NodeSecurity.ClientPort port : security.clientPorts()) {
             LOGGER.info(
@@ -248,7 +256,7 @@ final class NodeAssembly {
     }
 
     private IoLoop startIoLoop(String threadName) {
-        return IoLoop.start(threadName, config.selectTransport(), failureHandler);
+        return IoLoop.start(threadName, transport, failureHandler);
     }
 
     private <T> T callOnStateLoop(Callable<T> task) {

@@ -1,6 +1,7 @@
 package io.epochlog.server;
 
 import io.epochlog.groups.kafka.KeyedCollectionInstaller;
+import io.epochlog.runtime.HostNotReadyException;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /** The process of one node. Any failure, on any thread, ends it at once: the node recovers as it does after a crash. */
 public final class ServerMain {
-    private static final int EXIT_INTERNAL_FAILURE = 1;
+    private static final int EXIT_RESTARTABLE = 1;
     private static final int EXIT_OPERATOR_ERROR = 2;
 
     /** bin/epochlog names the role whose JVM options it selected. It does not parse every form of a properties file. */
@@ -71,16 +72,18 @@ public final class ServerMain {
 
     /** Does not return, so the failed thread does no further work. Later failures wait for the first. */
     private static synchronized void haltProcess(Throwable failure) {
-        int exitStatus = failure instanceof OperatorException ? EXIT_OPERATOR_ERROR : EXIT_INTERNAL_FAILURE;
+        boolean expected = failure instanceof OperatorException;
+        boolean hostNotReady =
+                failure instanceof HostNotReadyException || failure.getCause() instanceof HostNotReadyException;
         try {
-            if (exitStatus == EXIT_INTERNAL_FAILURE) {
+            if (!expected) {
                 LoggerFactory.getLogger(ServerMain.class).error("Stopping the process", failure);
             }
             Logging.stopLogging();
-            String cause = exitStatus == EXIT_OPERATOR_ERROR ? failure.getMessage() : "stopped by " + failure;
+            String cause = expected ? failure.getMessage() : "stopped by " + failure;
             System.err.println("epochlog: " + Logging.escapeText(cause));
         } finally {
-            Runtime.getRuntime().halt(exitStatus);
+            Runtime.getRuntime().halt(expected && !hostNotReady ? EXIT_OPERATOR_ERROR : EXIT_RESTARTABLE);
         }
     }
 }

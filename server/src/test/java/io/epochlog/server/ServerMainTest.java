@@ -12,9 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +33,7 @@ class ServerMainTest {
     @TempDir
     Path directory;
 
+    private final Map<String, String> environment = new HashMap<>();
     private final List<Process> processes = new ArrayList<>();
     private final List<ServerSocket> heldPorts = new ArrayList<>();
     private final List<ServerSocket> reservedPorts = new ArrayList<>();
@@ -127,6 +131,45 @@ class ServerMainTest {
         waitForLine(broker, WATCHDOG_STARTED);
     }
 
+    @Test
+    void startsWatchdogWithoutTheBrokersJvmOptions() throws Exception {
+        environment.put("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC");
+
+        assertThat(startBroker(findFreePort())
+                        .inputReader()
+                        .lines()
+                        .filter(line -> line.matches("(?i).*watchdog.*"))
+                        .findFirst())
+                .get(InstanceOfAssertFactories.STRING)
+                .containsPattern(WATCHDOG_STARTED);
+    }
+
+    /** The hosts file is empty, and 192.0.2.1 is reserved for documentation. */
+    @ParameterizedTest
+    @ValueSource(strings = {"broker.example", "192.0.2.1"})
+    void exitsWithRestartableStatusUntilItsAddressExists(String host) throws Exception {
+        environment.put("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + Files.createFile(directory.resolve("hosts")));
+        Process broker = startNode(
+                "node.id=1",
+                "controllers=7@127.0.0.1:" + holdPort(),
+                "listen.host=" + host,
+                "allow.unauthenticated=true");
+
+        assertThat(readOutputAtExit(broker, 1))
+                .noneMatch(line -> line.contains("Exception"))
+                .last()
+                .asString()
+                .contains("listen.host=" + host);
+    }
+
+    @Test
+    void loadsNativeTransportWithoutTemporaryDirectory() throws Exception {
+        environment.put("JAVA_TOOL_OPTIONS", "-Djava.io.tmpdir=/dev/null/tmp");
+
+        waitForLine(startBroker(findFreePort()), "network.transport=epoll");
+        assertThat(directory.resolve("data").toFile().list()).doesNotContain(".native-codecs");
+    }
+
     private static void waitForLine(Process process, String regex) {
         assertThat(process.inputReader().lines().anyMatch(Pattern.compile(regex).asPredicate()))
                 .as("a line matches regex=%s", regex)
@@ -150,15 +193,16 @@ class ServerMainTest {
         Path configFile = Files.writeString(
                 directory.resolve(processes.size() + ".properties"),
                 (entries.contains("data.directory=") ? "" : "data.directory=data\n") + "node.role=broker\n" + entries);
-        processes.add(new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@../config/broker.jvm-options",
                         "-cp",
                         System.getProperty("java.class.path"),
                         ServerMain.class.getName(),
                         configFile.toString())
-                .redirectErrorStream(true)
-                .start());
+                .redirectErrorStream(true);
+        builder.environment().putAll(environment);
+        processes.add(builder.start());
         return processes.getLast();
     }
 

@@ -85,8 +85,10 @@ class SecureClusterTest {
     private static final String PASSWORD = "correct-horse-battery";
     private static final String WRONG_PASSWORD = "incorrect-horse-battery";
 
+    /** BoringSSL must load without a usable temporary directory. */
     @RegisterExtension
     static final ClusterFixture FIXTURE = new ClusterFixture(ClusterSpec.DEFAULTS
+            .withJvmOptions(List.of("-Djava.io.tmpdir=/dev/null/tmp"))
             .withSettings(ClusterSecurity.createSettings())
             .withSettings(Map.of("log.level", "debug")));
 

@@ -1,6 +1,7 @@
 package io.epochlog.server.config;
 
 import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.runtime.HostNotReadyException;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.server.loop.Transport;
@@ -271,7 +272,7 @@ public final class NodeConfig {
         try {
             return InetAddress.getByName(host);
         } catch (UnknownHostException failure) {
-            throw new OperatorException("listen.host=" + host + " cannot be resolved", failure);
+            throw new HostNotReadyException("listen.host=" + host + " cannot be resolved", failure);
         }
     }
 

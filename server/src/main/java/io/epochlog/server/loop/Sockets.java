@@ -1,5 +1,6 @@
 package io.epochlog.server.loop;
 
+import io.epochlog.runtime.HostNotReadyException;
 import io.epochlog.runtime.OperatorException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -72,14 +73,15 @@ public final class Sockets {
 
     public static OperatorException describeBindFailure(InetSocketAddress address, String portKey, Throwable cause) {
         String reason = String.valueOf(cause.getMessage());
-        return new OperatorException(
-                "cannot listen on listen.host=%s %s=%d: %s"
-                        .formatted(
-                                address.getHostString(),
-                                portKey,
-                                address.getPort(),
-                                reason.substring(reason.lastIndexOf(':') + 1).strip()),
-                cause);
+        String message = "cannot listen on listen.host=%s %s=%d: %s"
+                .formatted(
+                        address.getHostString(),
+                        portKey,
+                        address.getPort(),
+                        reason.substring(reason.lastIndexOf(':') + 1).strip());
+        return reason.contains("Cannot assign requested address")
+                ? new HostNotReadyException(message, cause)
+                : new OperatorException(message, cause);
     }
 
     /** Closes {@code channel} without waiting for queued output. */

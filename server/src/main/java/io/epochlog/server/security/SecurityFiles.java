@@ -1,5 +1,6 @@
 package io.epochlog.server.security;
 
+import io.epochlog.runtime.HostNotReadyException;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.config.Setting;
@@ -14,6 +15,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
@@ -52,13 +54,16 @@ record SecurityFiles(NodeConfig config) {
         List<X509Certificate> chain = readCertificates(setting);
         try {
             chain.getFirst().checkValidity();
-        } catch (CertificateException _) {
-            throw createError(
+        } catch (CertificateException failure) {
+            OperatorException error = createError(
                     setting,
                     "is valid only from %s to %s"
                             .formatted(
                                     chain.getFirst().getNotBefore().toInstant(),
                                     chain.getFirst().getNotAfter().toInstant()));
+            throw failure instanceof CertificateNotYetValidException
+                    ? new HostNotReadyException(String.valueOf(error.getMessage()), failure)
+                    : error;
         }
         return chain;
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
@@ -34,6 +35,10 @@ public final class Watchdog {
     private static final long MIN_RESTART_DELAY_MS = 1_000;
     private static final long MAX_RESTART_DELAY_MS = 60_000;
 
+    /** Their options are the broker's. The watchdog would bind the same JMX port, or select two collectors. */
+    private static final Set<String> JVM_OPTION_VARIABLES =
+            Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
     /** Confined to the state thread. */
     private final Map<Channel, String> connections = new HashMap<>();
 
@@ -46,17 +51,17 @@ public final class Watchdog {
     private final String exitReportLine;
     private volatile boolean active;
 
-    public Watchdog(Metrics metrics, ExitReport exitReport) {
+    public Watchdog(ExitReport exitReport) {
         exitReportLine = WatchdogProcess.EXIT_REPORT_PREFIX
                 + HexFormat.of().formatHex(ExitReportDecoder.encodeReport(exitReport));
+    }
+
+    /** Starts the process in the background, and again whenever it ends. A failure is logged, and the broker runs without it. */
+    public void startProcess(EventLoop stateLoop, List<Integer> kafkaPorts, Metrics metrics) {
         metrics.registerGauge(
                 "watchdog_active",
                 "1 while the watchdog can disconnect the clients of a frozen broker.",
                 () -> active ? 1 : 0);
-    }
-
-    /** Starts the process in the background, and again whenever it ends. A failure is logged, and the broker runs without it. */
-    public void startProcess(EventLoop stateLoop, List<Integer> kafkaPorts) {
         stateLoop.execute(() -> stateLoop.repeatEveryMs(
                 WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
         startAttempt(stateLoop, kafkaPorts, MIN_RESTART_DELAY_MS);
@@ -118,7 +123,7 @@ public final class Watchdog {
     }
 
     private static ProcessBuilder createProcessBuilder(List<Integer> kafkaPorts) {
-        return new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xms8m",
                         "-Xmx256m",
@@ -139,6 +144,8 @@ public final class Watchdog {
                 // It outlives the broker, and must not keep the data volume from being unmounted.
                 .directory(new File("/"))
                 .redirectErrorStream(true);
+        builder.environment().keySet().removeAll(JVM_OPTION_VARIABLES);
+        return builder;
     }
 
     /** Never closes the pipe, because the watchdog would report this process's exit. The JDK closes it after the watchdog's. */
