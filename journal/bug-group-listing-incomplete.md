@@ -40,3 +40,22 @@ listing or waits, and version 0 of librdkafka gets its errors 2 s late, in place
 
 **Open:** a cached broker list that lacks the coordinator, a listing of over 2 minutes, and overlapping listings on one connection. Longer refusals would
 prevent them, so they are no limit of the protocol. A cached list can be 10 minutes old.
+
+## Ask the coordinator
+
+A listing in effect begins when the client fetches its list of brokers, so a cached list and a late request are one fault: the client did not
+ask a partition's coordinator after a move. The coordinator knows that. For 12 minutes after a move, the other brokers ask it (`RecentListings`),
+and complete or fail the listing. This replaced `OmittedBrokers`, `UnloadedGroups`, the rule for a leadership that ends before its load, and the
+delayed errors of version 0. A client that asks all brokers at once is no longer refused after a move.
+
+These options were compared by reading the clients' sources, without measurements:
+
+| Option | Result |
+|---|---|
+| Remember which list each client was given | The client can refresh at another broker, and a rolling restart erases the record |
+| The longest-running broker lists everything | A rolling restart replaces it, and exporters describe a group at the broker that listed it |
+| The first broker that is asked claims the partition for that client | A slow listing, or one with several source addresses, repeats groups |
+| Refuse every client until the coordinator was asked | kafka-python 3 and aiokafka ask in sequence and stop at an error, so they would never list. Clients that may do so keep the single refusal |
+| Refuse while the coordinator is unreachable, also before finalization | No listing during a rolling upgrade |
+
+The cases above that were open are closed, except for the rows in `docs/guarantees.md`. sarama's current source does report a listing's error.

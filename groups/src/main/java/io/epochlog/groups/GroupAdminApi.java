@@ -8,15 +8,10 @@ import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
-import io.epochlog.groups.partition.OffsetsPartition;
 import io.epochlog.groups.partition.PendingRequest;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -25,8 +20,6 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
@@ -35,71 +28,14 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 
-/** Serves the requests that list, describe and delete groups. Called on the state thread. */
+/** Serves the requests that describe and delete groups. Called on the state thread. */
 final class GroupAdminApi {
     private static final int FIRST_DESCRIBE_ERROR_MESSAGE_VERSION = 6;
 
     private final CoordinatorPartitionRouter router;
-    private final ClusterListing clusterListing;
-    private final CoordinatorMoves moves;
 
-    GroupAdminApi(CoordinatorPartitionRouter router, ClusterListing clusterListing, CoordinatorMoves moves) {
-        this.moves = moves;
-        this.clusterListing = clusterListing;
+    GroupAdminApi(CoordinatorPartitionRouter router) {
         this.router = router;
-    }
-
-    /** The list is complete or an error: a partition that cannot answer makes the client retry. */
-    void listGroups(ListGroupsRequestData request, GroupClient client, Consumer<ApiMessage> callback) {
-        if (router.hasUnservedPartition()) {
-            callback.accept(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
-            return;
-        }
-        Predicate<String> states = createFilter(request.statesFilter());
-        Predicate<String> types = createFilter(request.typesFilter());
-        Consumer<ListGroupsResponseData> onListing =
-                listing -> callback.accept(listing.setGroups(listing.groups().stream()
-                        .filter(group -> states.test(group.groupState()) && types.test(group.groupType()))
-                        .toList()));
-        boolean mayPrecedeMove = moves.mayPrecedeMove(client);
-        if ((client.acceptsClusterListing() && clusterListing.isGatheringBroker())
-                || (mayPrecedeMove && client.mergesListings() && clusterListing.isSupported())) {
-            clusterListing.gatherGroups(listing -> {
-                if (listing.errorCode() == Errors.NONE.code()) {
-                    moves.recordFinalResponse(client);
-                }
-                onListing.accept(listing);
-            });
-            return;
-        }
-        if ((mayPrecedeMove && !client.mergesListings()) || router.hasLostPartitionBeforeLoad()) {
-            // After the other errors, a client repeats only this broker's request. This one fails its whole listing.
-            moves.recordFinalResponse(client);
-            callback.accept(new ListGroupsResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
-            return;
-        }
-        Responses.<OffsetsPartition, ListGroupsResponseData>gatherResponses(
-                router.listLedPartitions(),
-                (partition, onResponse) -> partition.submitRequest(new PendingRequest<ListGroupsResponseData>(
-                        (coordinatorPartition, reply) -> reply.complete(
-                                new ListGroupsResponseData().setGroups(coordinatorPartition.listGroups())),
-                        error -> new ListGroupsResponseData()
-                                .setErrorCode((error.is(Errors.NOT_COORDINATOR)
-                                                ? Errors.COORDINATOR_LOAD_IN_PROGRESS
-                                                : error.error())
-                                        .code()),
-                        onResponse)),
-                responses -> responses.stream()
-                        .filter(response -> response.errorCode() != Errors.NONE.code())
-                        .findFirst()
-                        .ifPresentOrElse(
-                                callback,
-                                () -> router.completeListing(
-                                        responses.stream()
-                                                .flatMap(response -> response.groups().stream())
-                                                .toList(),
-                                        client.mergesListings(),
-                                        onListing)));
     }
 
     void describeGroups(RequestContext context, DescribeGroupsRequestData request, Consumer<ApiMessage> callback) {
@@ -222,13 +158,6 @@ final class GroupAdminApi {
             coordinatorPartition.getSuccessorOffsets().handleGroupDeletion(groupId);
         }
         return result;
-    }
-
-    private static Predicate<String> createFilter(List<String> values) {
-        Set<String> normalizedValues = values.stream()
-                .map(value -> value.trim().toLowerCase(Locale.ROOT))
-                .collect(Collectors.toSet());
-        return value -> normalizedValues.isEmpty() || normalizedValues.contains(value.toLowerCase(Locale.ROOT));
     }
 
     private <T> void runPerGroup(

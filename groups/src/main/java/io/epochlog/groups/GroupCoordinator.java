@@ -42,6 +42,7 @@ public final class GroupCoordinator implements GroupService {
     private final OffsetCommitApi offsetCommits;
     private final OffsetFetchApi offsetFetches;
     private final GroupAdminApi admin;
+    private final ClusterListing listing;
     private final TransactionApi transactions;
 
     public GroupCoordinator(
@@ -69,9 +70,10 @@ public final class GroupCoordinator implements GroupService {
         offsetCommits = new OffsetCommitApi(router);
         offsetFetches = new OffsetFetchApi(controller, router);
         CoordinatorMoves moves = new CoordinatorMoves(runtime);
-        admin = new GroupAdminApi(router, new ClusterListing(runtime, controller, router), moves);
-        moves.observeLeaders(controller);
-        controller.addMetadataListener(_ -> moves.observeLeaders(controller));
+        admin = new GroupAdminApi(router);
+        listing = new ClusterListing(runtime, controller, router, moves);
+        moves.observeLeaders(controller.getImage());
+        controller.addMetadataListener(_ -> moves.observeLeaders(controller.getImage()));
         controller.addMetadataListener(router::handleMetadata);
         replicas.addLeadershipListener(router::handleLeadership);
     }
@@ -99,7 +101,7 @@ public final class GroupCoordinator implements GroupService {
             case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
             case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
-            case ListGroupsRequestData data -> admin.listGroups(data, client, callback);
+            case ListGroupsRequestData data -> listing.listGroups(data, client, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
             case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(context, data, callback);
             case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, client, callback);

@@ -67,12 +67,15 @@ class CoordinatorDisruptionTest {
         assertThat(fixture.getCount("group_resets_total")).isZero();
     }
 
+    /** Before the upgrade is finalized, a next leader that answers no query can run an earlier release. */
     @Test
-    void listsGroupsOfMovedPartitionBriefly() {
+    void failsListingOfMovedPartitionBriefly() {
         fixture.awaitResponse(member.joinAndSync());
         fixture.moveLeadershipToOtherBroker();
 
-        assertThat(fixture.listGroups()).extracting(ListedGroup::groupState).containsExactly("Stable");
+        ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
+
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NOT_COORDINATOR);
         fixture.simulation.runForMs(2_100);
         assertThat(fixture.listGroups()).isEmpty();
     }

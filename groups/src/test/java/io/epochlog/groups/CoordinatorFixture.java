@@ -304,6 +304,14 @@ public final class CoordinatorFixture {
         });
     }
 
+    public String getClientKey() {
+        return "client";
+    }
+
+    public boolean listsConcurrently() {
+        return false;
+    }
+
     public boolean acceptsClusterListing() {
         return clientMergesListings;
     }

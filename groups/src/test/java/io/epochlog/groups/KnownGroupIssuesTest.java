@@ -120,12 +120,12 @@ class KnownGroupIssuesTest {
 
     /** The client's cached brokers lack the new coordinator, or its listing has taken that long. */
     @Test
-    @ExpectedToFail(withExceptions = PromiseViolation.class)
     void completesOrRefusesListingMinutesAfterMove() {
+        fixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
         fixture.clientMergesListings = false;
         client.commitOffset(1, 0);
         fixture.moveLeadershipToOtherBroker();
-        fixture.simulation.runForMs(CoordinatorMoves.MAX_LISTING_DURATION_MS + 1_000);
+        fixture.simulation.runForMs(660_000);
 
         ListGroupsResponseData response = fixture.call(new ListGroupsRequestData(), 5);
 

@@ -2,8 +2,8 @@ package io.epochlog.kafka;
 
 import io.epochlog.groups.api.GroupService;
 import io.epochlog.kafka.audit.AuditedDecoder;
+import io.epochlog.kafka.client.ClientLibrary;
 import io.epochlog.kafka.common.LeaderResolver;
-import io.epochlog.kafka.metadata.OmittedBrokers;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
@@ -33,17 +33,12 @@ final class GroupHandler implements RequestDecoder {
     /** An offset reset is a commit without a member, like those of a consumer that assigns itself partitions but commits regularly. */
     private static final int MAX_AUDITED_COMMITS = 10;
 
-    /** librdkafka's deprecated {@code rd_kafka_list_groups} sends version 0, and reports an error only from the last response. */
-    private static final long LISTING_ERROR_DELAY_MS = 2_000;
-
     private static final long LISTING_RETRY_BACKOFF_MS = 200;
 
     private final GroupService groups;
     private final BrokerContext broker;
-    private final OmittedBrokers omittedBrokers;
 
-    GroupHandler(GroupService groups, BrokerContext broker, OmittedBrokers omittedBrokers) {
-        this.omittedBrokers = omittedBrokers;
+    GroupHandler(GroupService groups, BrokerContext broker) {
         this.broker = broker;
         this.groups = groups;
     }
@@ -74,7 +69,7 @@ final class GroupHandler implements RequestDecoder {
         clearDefaultEpochs(session, request);
         groups.handleRequest(
                 context, request, AccessGate.createTopicFilter(broker, session), session.getGroupClient(), response -> {
-                    if (!isIgnoredError(session, response)) {
+                    if (!isIgnoredError(exchange, response)) {
                         sendResponse(exchange, request, response);
                     } else if (!session.isClosed()) {
                         broker.getLoop()
@@ -83,11 +78,15 @@ final class GroupHandler implements RequestDecoder {
                 });
     }
 
-    /** sarama takes a listing with an error for an empty one, so it waits for a complete one until its own timeout. */
-    private static boolean isIgnoredError(Session session, ApiMessage response) {
+    /**
+     * sarama can take a listing with an error for an empty one. librdkafka's deprecated {@code rd_kafka_list_groups}, which sends
+     * version 0, reports an error only from the last response. Both therefore wait for a complete one until their own timeout.
+     */
+    private static boolean isIgnoredError(Exchange exchange, ApiMessage response) {
+        ClientLibrary library = exchange.getSession().getLibrary();
         return response instanceof ListGroupsResponseData listing
                 && Errors.forCode(listing.errorCode()).exception() instanceof RetriableException
-                && session.getLibrary().isSaramaClient();
+                && (library.isSaramaClient() || (library.isLibrdkafkaClient() && exchange.getVersion() == 0));
     }
 
     /**
@@ -138,24 +137,12 @@ final class GroupHandler implements RequestDecoder {
         return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
     }
 
-    private void sendListing(Exchange exchange, ListGroupsResponseData listing) {
-        Session session = exchange.getSession();
-        boolean lacksBroker = omittedBrokers.checkListing(session, broker.getImage());
-        if (lacksBroker) {
-            listing.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code());
-        }
-        Runnable sender = () -> {
-            exchange.sendResponse(listing);
-            if (lacksBroker) {
-                session.closeAfterRequests();
-            }
-        };
-        if (listing.errorCode() != Errors.NONE.code()
-                && exchange.getVersion() == 0
-                && session.getLibrary().isLibrdkafkaClient()) {
-            broker.getLoop().scheduleMs(LISTING_ERROR_DELAY_MS, sender);
-        } else {
-            sender.run();
+    private static void sendListing(Exchange exchange, ListGroupsResponseData listing) {
+        exchange.sendResponse(listing);
+        if (listing.errorCode() == Errors.NOT_COORDINATOR.code()
+                && exchange.getSession().getLibrary().isLibrdkafkaClient()) {
+            // Its list of brokers can lack a coordinator. It requests Metadata on each new connection.
+            exchange.getSession().closeAfterRequests();
         }
     }
 

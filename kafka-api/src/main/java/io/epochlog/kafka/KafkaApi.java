@@ -22,7 +22,6 @@ import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.fetch.FetchHandler;
 import io.epochlog.kafka.fetch.OffsetLookupHandler;
 import io.epochlog.kafka.metadata.MetadataHandler;
-import io.epochlog.kafka.metadata.OmittedBrokers;
 import io.epochlog.kafka.produce.InitProducerIdHandler;
 import io.epochlog.kafka.produce.ProduceHandler;
 import io.epochlog.kafka.produce.ProducerIdOwnership;
@@ -79,7 +78,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class KafkaApi {
     private final BrokerContext context;
     private final SessionRegistry sessions;
-    private final OmittedBrokers omittedBrokers;
     private final ApiRegistry apis;
 
     public KafkaApi(
@@ -105,7 +103,6 @@ public final class KafkaApi {
                 new TimerWheel(runtime.loop()));
         runtime.batchingDelay().setMaxDelayMs(settings.maxFetchPacingMs());
         sessions = new SessionRegistry(context, replicas);
-        omittedBrokers = new OmittedBrokers(runtime.loop());
         AccessRules rules = new AccessRules();
         apis = new ApiRegistry(
                 settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
@@ -115,7 +112,7 @@ public final class KafkaApi {
         registerTransactionApis(transactions, ownership);
         registerAdminApis();
         registerClusterChangeApis();
-        GroupHandler groupHandler = new GroupHandler(groups, context, omittedBrokers);
+        GroupHandler groupHandler = new GroupHandler(groups, context);
         for (ApiKeys apiKey : GroupService.API_KEYS) {
             apis.registerDecoder(
                     apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);
@@ -217,7 +214,7 @@ public final class KafkaApi {
 
     private void registerAdminApis() {
         apis.registerDecoder(ApiKeys.API_VERSIONS, StartMode.SERIAL, new ApiVersionsHandler(context, apis));
-        MetadataHandler metadata = new MetadataHandler(context, sessions, omittedBrokers);
+        MetadataHandler metadata = new MetadataHandler(context, sessions);
         apis.registerHandler(ApiKeys.METADATA, StartMode.SERIAL, MetadataRequestData::new, metadata::handleMetadata);
         apis.registerHandler(
                 ApiKeys.DESCRIBE_CLUSTER,

@@ -2,7 +2,6 @@ package io.epochlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.Topic;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -11,7 +10,6 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -60,39 +58,28 @@ class GroupHandlerTest {
                 .isEqualTo(-1);
     }
 
-    @Test
-    void failsListingsUntilLibrdkafkaKnowsReturnedCoordinator() {
-        TestClient client = connectDuringCoordinatorRestart("librdkafka");
-        assertThat(listGroups(connectClient("apache-kafka-java"))).isEqualTo(Errors.NONE);
-
-        assertThat(listGroups(client)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
-        cluster.simulation.runUntil(() -> client.closed, 100);
-
-        TestClient reconnected = connectClient("librdkafka");
-        reconnected.callApi(Requests.createMetadata(), MetadataResponseData.class);
-        assertThat(listGroups(reconnected)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
-        assertThat(listGroups(connectClient("librdkafka"))).isEqualTo(Errors.NONE);
-    }
-
-    /** Its {@code rd_kafka_list_groups} sends version 0, and a later response of another broker would hide the error. */
-    @Test
-    void delaysErrorOfLibrdkafkaListingOfVersion0() {
-        TestClient client = connectDuringCoordinatorRestart("librdkafka");
-        client.sendRequest(new ListGroupsRequestData(), 0);
-        completeGroupRequest(new ListGroupsResponseData());
-
-        cluster.simulation.runForMs(1_900);
-
-        assertThat(client.getResponseCount()).isZero();
-        assertThat(client.receiveResponse(ListGroupsResponseData.class).errorCode())
-                .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
-    }
-
-    /** sarama ignores the error code of a listing. */
-    @Test
-    void repeatsFailedListingOfSaramaUntilItSucceeds() {
-        TestClient client = connectClient("sarama");
+    /** It requests Metadata after the disconnect, and so learns of a coordinator that has returned. */
+    @ParameterizedTest
+    @CsvSource({"librdkafka, NOT_COORDINATOR, true", "librdkafka, NONE, false", "other, NOT_COORDINATOR, false"})
+    void disconnectsLibrdkafkaAfterListingThatLacksCoordinator(
+            String softwareName, Errors error, boolean expectedClosed) {
+        TestClient client = connectClient(softwareName);
         client.sendRequest(new ListGroupsRequestData(), 4);
+
+        completeGroupRequest(new ListGroupsResponseData().setErrorCode(error.code()));
+
+        assertThat(client.receiveResponse(ListGroupsResponseData.class).errorCode())
+                .isEqualTo(error.code());
+        cluster.simulation.runForMs(100);
+        assertThat(client.closed).isEqualTo(expectedClosed);
+    }
+
+    /** sarama ignores the error code of a listing, and {@code rd_kafka_list_groups} overwrites it with that of a later response. */
+    @ParameterizedTest
+    @CsvSource({"sarama, 4", "librdkafka, 0"})
+    void repeatsFailedListingUntilItSucceedsIfClientIgnoresErrors(String softwareName, int version) {
+        TestClient client = connectClient(softwareName);
+        client.sendRequest(new ListGroupsRequestData(), version);
         completeGroupRequest(new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
         cluster.simulation.runForMs(1_000);
         assertThat(client.getResponseCount()).isZero();
@@ -172,27 +159,9 @@ class GroupHandlerTest {
                 .execute(() -> cluster.groupCallbacks.getLast().accept(response));
     }
 
-    private TestClient connectDuringCoordinatorRestart(String softwareName) {
-        Topic offsetsTopic = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1);
-        cluster.controller.setBrokerLive(3, false);
-        cluster.simulation.runForMs(10);
-        TestClient client = connectClient(softwareName);
-        client.callApi(Requests.createMetadata(), MetadataResponseData.class);
-        cluster.controller.setBrokerLive(3, true);
-        cluster.moveLeader(offsetsTopic, 0, 3);
-        return client;
-    }
-
     private TestClient connectClient(String softwareName) {
         TestClient client = cluster.connectClient(1);
         client.callApi(new ApiVersionsRequestData().setClientSoftwareName(softwareName), ApiVersionsResponseData.class);
         return client;
-    }
-
-    private Errors listGroups(TestClient client) {
-        client.sendRequest(new ListGroupsRequestData(), ListGroupsRequestData.HIGHEST_SUPPORTED_VERSION);
-        completeGroupRequest(new ListGroupsResponseData());
-        return Errors.forCode(
-                client.receiveResponse(ListGroupsResponseData.class).errorCode());
     }
 }

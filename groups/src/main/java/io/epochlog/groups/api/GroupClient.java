@@ -10,6 +10,12 @@ public interface GroupClient {
     /** Reports, possibly inside the call, whether {@link #getConfirmationNanos} has advanced to a lower bound of the request's arrival. */
     void confirmRequest(Consumer<Boolean> callback);
 
+    /** Returns a value that is equal for all connections of the client, at every broker. */
+    String getClientKey();
+
+    /** Returns whether the client sends the requests of a listing to all brokers before it awaits a response. */
+    boolean listsConcurrently();
+
     /** Returns whether the client reports a group once if several brokers list it. */
     boolean mergesListings();
 

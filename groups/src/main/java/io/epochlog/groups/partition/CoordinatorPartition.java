@@ -44,7 +44,6 @@ public final class CoordinatorPartition implements GroupHost {
     private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
-    private final int partitionIndex;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
     private final OffsetMemory offsetMemory;
@@ -75,7 +74,6 @@ public final class CoordinatorPartition implements GroupHost {
             long logSizeBytes) {
         this.thread = thread;
         this.loadNanos = thread.getLoop().getMonotonicNanos();
-        this.partitionIndex = partitionId.index();
         this.liveRecords = liveRecords;
         this.offsets = offsets;
         this.tables = tables;
@@ -97,13 +95,11 @@ public final class CoordinatorPartition implements GroupHost {
         transactions.startTasks();
         scheduleExpiry();
         thread.addCoordinatorPartition(this);
-        thread.getUnloadedGroups().removePartition(partitionIndex);
     }
 
     void close() {
         if (!closed) {
             closed = true;
-            thread.getUnloadedGroups().addPartition(partitionIndex, listGroups());
             writer.close();
             activeGroups.stopGroups();
             transactions.stopTasks();

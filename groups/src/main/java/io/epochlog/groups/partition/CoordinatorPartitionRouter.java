@@ -16,10 +16,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +32,6 @@ public final class CoordinatorPartitionRouter {
     private final MarkerSender markerSender;
     private final RetentionChannel retentionChannel;
     private final Map<PartitionId, OffsetsPartition> partitions = new TreeMap<>();
-    private final Map<PartitionId, Long> incompleteListingEndTimesMs = new TreeMap<>();
     private @Nullable GroupThread thread;
 
     public CoordinatorPartitionRouter(
@@ -60,10 +56,8 @@ public final class CoordinatorPartitionRouter {
     public void handleLeadership(PartitionLeader leader) {
         Topic topic = controller.getImage().findTopic(leader.getPartitionId().topicId());
         if (topic != null && topic.isInternal()) {
-            OffsetsPartition partition = new OffsetsPartition(
-                    runtime.loop(), getOrStartThread(), leader, () -> recordEndBeforeLoad(leader.getPartitionId()));
+            OffsetsPartition partition = new OffsetsPartition(runtime.loop(), getOrStartThread(), leader);
             partitions.put(leader.getPartitionId(), partition);
-            incompleteListingEndTimesMs.remove(leader.getPartitionId());
             partition.start();
         }
     }
@@ -112,23 +106,6 @@ public final class CoordinatorPartitionRouter {
         return List.copyOf(partitions.values());
     }
 
-    /** Returns whether a leadership has just ended before its load, so that {@link UnloadedGroups} lacks its groups. */
-    public boolean hasLostPartitionBeforeLoad() {
-        partitions.values().forEach(OffsetsPartition::reportEndBeforeLoad);
-        incompleteListingEndTimesMs
-                .values()
-                .removeIf(endMs -> endMs <= runtime.loop().getMonotonicMs());
-        return !incompleteListingEndTimesMs.isEmpty();
-    }
-
-    /** A later leadership of this broker lists the groups itself. */
-    private void recordEndBeforeLoad(PartitionId partitionId) {
-        OffsetsPartition latest = partitions.get(partitionId);
-        if (latest == null || latest.hasEnded()) {
-            incompleteListingEndTimesMs.put(partitionId, runtime.loop().getMonotonicMs() + UnloadedGroups.RETENTION_MS);
-        }
-    }
-
     /** Returns whether an offsets partition has no leader, or is assigned to this broker, which does not lead it yet. */
     public boolean hasUnservedPartition() {
         Topic topic = controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
@@ -140,25 +117,6 @@ public final class CoordinatorPartitionRouter {
                             || !controller.getImage().isLive(leader)
                             || (leader.brokerId() == runtime.nodeId() && (partition == null || partition.hasEnded()));
                 });
-    }
-
-    /** See {@link UnloadedGroups#completeListing}. A client that would report an unloaded group twice gets an error. */
-    public void completeListing(
-            List<ListedGroup> loadedGroups, boolean clientMerges, Consumer<ListGroupsResponseData> callback) {
-        GroupThread startedThread = thread;
-        if (startedThread == null) {
-            callback.accept(new ListGroupsResponseData().setGroups(loadedGroups));
-        } else {
-            startedThread.postTask(() -> {
-                List<ListedGroup> groups = startedThread.getUnloadedGroups().completeListing(loadedGroups);
-                ListGroupsResponseData listing = clientMerges || groups.size() == loadedGroups.size()
-                        ? new ListGroupsResponseData().setGroups(groups)
-                        : new ListGroupsResponseData()
-                                .setGroups(loadedGroups)
-                                .setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-                startedThread.postToStateThread(() -> callback.accept(listing));
-            });
-        }
     }
 
     private @Nullable OffsetsPartition findPartition(@Nullable PartitionId partitionId) {

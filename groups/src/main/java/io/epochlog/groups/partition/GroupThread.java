@@ -53,7 +53,6 @@ public final class GroupThread implements GroupContext {
     private final MemberMemory memberMemory;
     private final RegexMatcher regexMatcher;
     private final SessionClock sessionClock;
-    private final UnloadedGroups unloadedGroups;
     private final PartitionCommitTimes commitTimes = new PartitionCommitTimes();
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
@@ -78,7 +77,6 @@ public final class GroupThread implements GroupContext {
         this.memberMemory = new MemberMemory(settings.maxMemberBytes());
         this.regexMatcher = new RegexMatcher(loop);
         this.sessionClock = new SessionClock(loop);
-        this.unloadedGroups = new UnloadedGroups(loop);
         loop.execute(this::loadKafkaClasses);
         startMonitor(
                 runtime.metrics(), PositionMonitor.Check.EXPIRED, retentionChannel, RetentionRequest.Bound.LOG_START);
@@ -176,10 +174,6 @@ public final class GroupThread implements GroupContext {
     @Override
     public SessionClock getSessionClock() {
         return sessionClock;
-    }
-
-    UnloadedGroups getUnloadedGroups() {
-        return unloadedGroups;
     }
 
     @Override

@@ -23,11 +23,8 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
     private List<PendingRequest<?>> waitingRequests = new ArrayList<>();
     private @Nullable Timer waitTimer;
     private @Nullable CoordinatorPartitionSession session;
-    /** Null once it has run, or the partition was loaded. */
-    private @Nullable Runnable onEndedBeforeLoad;
 
-    OffsetsPartition(EventLoop loop, GroupThread thread, PartitionLeader leader, Runnable onEndedBeforeLoad) {
-        this.onEndedBeforeLoad = onEndedBeforeLoad;
+    OffsetsPartition(EventLoop loop, GroupThread thread, PartitionLeader leader) {
         this.loop = loop;
         this.thread = thread;
         this.leader = leader;
@@ -44,14 +41,6 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
 
     boolean hasEnded() {
         return leader.hasEnded();
-    }
-
-    void reportEndBeforeLoad() {
-        Runnable callback = onEndedBeforeLoad;
-        if (callback != null && hasEnded()) {
-            onEndedBeforeLoad = null;
-            callback.run();
-        }
     }
 
     public void submitRequest(PendingRequest<?> request) {
@@ -85,7 +74,6 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
 
     @Override
     public void handleLoaded() {
-        onEndedBeforeLoad = null;
         takeWaitingRequests().forEach(this::submitRequest);
     }
 
@@ -102,7 +90,6 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
     private void startSession() {
         if (leader.hasEnded()) {
             leader.removeListener(this);
-            reportEndBeforeLoad();
         } else if (leader.isServing()) {
             session = new CoordinatorPartitionSession(loop, thread, leader, this);
             session.startLoad();

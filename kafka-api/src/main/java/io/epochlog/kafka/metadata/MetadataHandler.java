@@ -50,15 +50,13 @@ public final class MetadataHandler {
 
     private final BrokerContext context;
     private final BrokerListing brokerListing;
-    private final OmittedBrokers omittedBrokers;
     private final TopicMetadataCache cache = new TopicMetadataCache();
     private final MetadataThrottle throttle;
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter byteCounter;
     private final Metrics.Counter refusalCounter;
 
-    public MetadataHandler(BrokerContext context, SessionRegistry sessions, OmittedBrokers omittedBrokers) {
-        this.omittedBrokers = omittedBrokers;
+    public MetadataHandler(BrokerContext context, SessionRegistry sessions) {
         this.context = context;
         brokerListing = new BrokerListing(context.getLoop(), sessions);
         throttle = new MetadataThrottle(context.getLoop());
@@ -172,7 +170,6 @@ public final class MetadataHandler {
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image, session));
         List<BrokerState> brokers = brokerListing.listBrokers(image, session);
-        omittedBrokers.recordResponse(session, image, brokers);
         for (BrokerState broker : brokers) {
             Endpoint endpoint =
                     broker.profile().findKafkaEndpoint(session.getListener().name());

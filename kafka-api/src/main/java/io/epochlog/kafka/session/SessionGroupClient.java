@@ -2,6 +2,7 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.groups.api.GroupClient;
 import io.epochlog.runtime.EventLoop;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +44,16 @@ public final class SessionGroupClient implements GroupClient {
             }
             callback.accept(!session.isClosed());
         });
+    }
+
+    @Override
+    public String getClientKey() {
+        return session.getClientAddress().getHostAddress() + "/" + Objects.hashCode(session.getClientId());
+    }
+
+    @Override
+    public boolean listsConcurrently() {
+        return session.getLibrary().isLibrdkafkaClient();
     }
 
     @Override

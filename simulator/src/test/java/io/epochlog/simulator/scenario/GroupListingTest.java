@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,12 +53,15 @@ final class GroupListingTest {
     @ParameterizedTest
     @ValueSource(strings = {"librdkafka", "sarama", "kafka-python-3.0.0"})
     void otherClientsGetEachGroupOnlyFromItsCoordinator(String softwareName) {
-        assertThat(List.of(A, B, C))
-                .extracting(brokerId -> listGroups(brokerId, softwareName))
-                .containsExactlyInAnyOrder("[billing]", "[]", "[]");
+        assertThat(listGroupsConcurrently(softwareName, A, B, C)).containsExactlyInAnyOrder("[billing]", "[]", "[]");
+
+        moveCoordinator(true);
+        scenario.runForMs(30_000);
+
+        assertThat(listGroupsConcurrently(softwareName, A, B, C)).containsExactlyInAnyOrder("[billing]", "[]", "[]");
     }
 
-    /** The other brokers have answered before the move, and the request for the previous coordinator arrives 30 s after it. */
+    /** The other brokers have answered before the move, or the client does not know the next coordinator. */
     @ParameterizedTest
     @CsvSource({
         "librdkafka, false, NOT_COORDINATOR",
@@ -69,14 +74,43 @@ final class GroupListingTest {
             String softwareName, boolean restarts, String expectedResult) {
         moveCoordinator(restarts);
         scenario.runForMs(30_000);
-        KafkaTestClient client = connectClient(coordinatorId, softwareName);
 
-        assertThat(List.of(listGroups(client), listGroups(client))).containsOnly(expectedResult);
+        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo(expectedResult);
+        scenario.runForMs(630_000);
+        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo(expectedResult);
+        scenario.runForMs(70_000);
+        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo("[]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"librdkafka, NOT_COORDINATOR", "sarama, [billing]"})
+    void earlierListingOrOtherClientDoesNotConcealThatCoordinatorWasNotAsked(
+            String softwareName, String expectedResult) {
+        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo("[billing]");
+        scenario.runForMs(4_000);
+        assertThat(listGroups(coordinatorId, "other")).isEqualTo("[billing]");
+
+        assertThat(listGroups((coordinatorId + 1) % 3, softwareName)).isEqualTo(expectedResult);
+    }
+
+    /** It stops at a refusal, and would never reach the coordinator. */
+    @Test
+    void refusesOnlyFirstListingOfClientThatMayAskBrokersSequentially() {
+        moveCoordinator(false);
+        scenario.runForMs(30_000);
+        KafkaTestClient client = connectClient(coordinatorId, "kafka-python-3.0.0");
+
+        assertThat(List.of(listGroups(client), listGroups(client))).containsOnly("NOT_COORDINATOR");
         scenario.runForMs(2_000);
         assertThat(listGroups(client)).isEqualTo("[]");
-        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo(expectedResult);
-        scenario.runForMs(100_000);
-        assertThat(listGroups(coordinatorId, softwareName)).isEqualTo("[]");
+    }
+
+    private List<String> listGroupsConcurrently(String softwareName, int... brokerIds) {
+        List<KafkaTestClient> clients = Arrays.stream(brokerIds)
+                .mapToObj(brokerId -> connectClient(brokerId, softwareName))
+                .toList();
+        clients.forEach(client -> client.sendRequest(new ListGroupsRequestData(), 5));
+        return clients.stream().map(GroupListingTest::receiveListing).toList();
     }
 
     private void moveCoordinator(boolean restarts) {
@@ -106,7 +140,15 @@ final class GroupListingTest {
     }
 
     private static String listGroups(KafkaTestClient client) {
-        var response = (ListGroupsResponseData) client.callApi(new ListGroupsRequestData(), 5);
+        client.sendRequest(new ListGroupsRequestData(), 5);
+        return receiveListing(client);
+    }
+
+    private static String receiveListing(KafkaTestClient client) {
+        return client.receiveResult(ListGroupsResponseData.class, GroupListingTest::formatListing);
+    }
+
+    private static String formatListing(ListGroupsResponseData response) {
         return response.errorCode() != 0
                 ? Errors.forCode(response.errorCode()).name()
                 : response.groups().stream()
