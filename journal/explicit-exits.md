@@ -27,7 +27,8 @@ That is one idle cluster per cell, on three cores of a busy machine. The medians
 be declared lost, because its broker is live again. That needed the new `broker declare-stopped`. The evidence is one range of incarnations per
 broker, so a later range displaces an earlier one, which at worst costs a declaration.
 
-**Weak test.** The mutation `UNREACHABLE_ISR_COUNTS_AS_FENCED` was detected by one of 300 seeds, and only through a refused batch.
+**Weak test.** The mutation `UNREACHABLE_ISR_COUNTS_AS_FENCED` was at first detected by one of 300 seeds, and only through a refused batch;
+[a check of its own](simulator-mutations.md#rare-detections) now finds it.
 The campaign has no replacement processes; `WriteFencingTest` has.
 
 ## Recovery elections beside a running ISR

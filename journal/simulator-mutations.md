@@ -64,3 +64,18 @@ connection just timed out therefore loses to any connected broker, so the remove
 Java client produces. The 5 s limit and its checks are unchanged, and the model can still pick the frozen broker before
 its first timeout. It is as strict about the brokers. It says nothing about a client with no other open connection, or
 about librdkafka.
+
+## Rare detections
+
+Changes of timing during the work on 0.4.0 left two mutations undetected in 1,000 seeds, and four more were first detected after seed 650. Almost any commit could
+therefore fail `MutationTest`. A larger budget would have hidden that those rules were hardly tested, and made CI slower. Each mutation now runs those seeds of
+the campaign that draw the faults it needs (`SeedProfile`); the budget and the checks are the same. Three needed more:
+
+| Mutation | First detection before | Of the selected seeds | Further change |
+|---|---|---|---|
+| `UNREACHABLE_ISR_COUNTS_AS_FENCED` | none | 7 in 100 | No check had covered the rule. A leader must now commit nothing new after a forced election has succeeded |
+| `DELAYED_OFFSET_COMMIT_IS_ACCEPTED` | 996, then none | 7 in 100 | |
+| `R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE` | 33, 868 | 8 in 100 | |
+| `R11_EXPIRY_WITHOUT_CONFIRMATION` | 72, 822 | 0 in 100, then 2 in 160 | A size limit is removed while the leader receives nothing from the controllers |
+| `R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK` | 305, 657 | 0 in 100, then 31 in 160 | Three records per batch instead of one, and seeds with at most ten kinds of fault |
+| `R1_DAMAGED_LOG_START_IS_APPLIED` | 316, 391 | 0 in 100, then 2 in 160 | Seeds with at most ten kinds of fault |

@@ -280,10 +280,14 @@ final class FaultInjector {
             deletionFaults.setRandomRetention();
             return;
         }
-        deletionFaults.setRetention(random.nextInt(500, 1_000), -1);
+        boolean limitsSize = random.nextBoolean();
+        deletionFaults.setRetention(limitsSize ? -1 : random.nextInt(500, 1_000), limitsSize ? 2_000 : -1);
         scheduleFault(300, () -> {
             int leaderId = findLeaderId(pickPartitionId());
-            if (leaderId >= 0) {
+            if (leaderId >= 0 && limitsSize) {
+                // Its log keeps growing, and its proposals still arrive.
+                cluster.getControllerIds().forEach(id -> blockLinks(id, List.of(leaderId), false));
+            } else if (leaderId >= 0) {
                 blockLinks(leaderId, cluster.listNodeIds(), true);
             }
             deletionFaults.setRetention(-1, -1);

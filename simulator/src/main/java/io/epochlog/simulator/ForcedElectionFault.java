@@ -7,6 +7,9 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.simulator.check.PromiseViolation;
+import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.Simulation;
@@ -112,12 +115,40 @@ final class ForcedElectionFault {
                     cluster.getTimeline()
                             .recordEvent(partitionId, "forced election of broker=" + survivorId + ": " + reply);
                     if (!(reply instanceof ControllerReply.Failure)) {
+                        failedIds.forEach(this::checkFencing);
                         scheduleStep(0, () -> handleElection(replicas, survivorId, failedIds));
                     } else if (attemptCount > 1) {
                         declareReplacedProcessesStopped(cluster, survivorId);
                         scheduleStep(0, () -> requestElection(replicas, survivorId, attemptCount - 1));
                     }
                 }));
+    }
+
+    /** Once the election has succeeded, a leader of an earlier epoch must commit no batch that it appends later. */
+    private void checkFencing(int brokerId) {
+        SimulatedBroker broker = cluster.findBroker(brokerId);
+        PartitionLeader leader =
+                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        if (leader != null && state != null && leader.getEpoch() < state.lastForcedEpoch()) {
+            checkCommitsEndAt(leader, leader.getLog().getLogEndOffset(), () -> cluster.findBroker(brokerId) == broker);
+        }
+    }
+
+    private void checkCommitsEndAt(PartitionLeader leader, long endOffset, BooleanSupplier isRunning) {
+        if (leader.hasEnded() || !isRunning.getAsBoolean()) {
+            return;
+        }
+        long highWatermark = leader.getLog().getHighWatermark();
+        if (highWatermark > endOffset) {
+            throw new PromiseViolation(
+                    "P1",
+                    partitionId,
+                    "epoch=" + leader.getEpoch() + " had endOffset=" + endOffset
+                            + " when a forced election succeeded, and has since committed up to offset="
+                            + highWatermark);
+        }
+        scheduleStep(10, () -> checkCommitsEndAt(leader, endOffset, isRunning));
     }
 
     private void handleElection(List<Integer> replicas, int survivorId, List<Integer> failedIds) {

@@ -7,6 +7,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.SimulatedClient;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -20,7 +21,10 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 final class RecreationFault {
     private static final String TOPIC_NAME = "recreated";
     private static final Map<String, String> SETTINGS = Map.of("require.idempotence", "false");
-    private static final int RECORD_COUNT = 12;
+    private static final int BATCH_COUNT = 12;
+
+    /** A successor starts one offset above the reported end, which would hide the reuse of a single record's offset. */
+    private static final int RECORDS_PER_BATCH = 3;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -36,16 +40,16 @@ final class RecreationFault {
         client = new SimulatedClient(cluster, TOPIC_NAME);
     }
 
-    /** Recreates the topic twice. Half of the records are sent within a few milliseconds of the second deletion. */
+    /** Recreates the topic twice. Half of the batches are sent within a few milliseconds of the second deletion. */
     void injectFault() {
         int delayMs = random.nextInt(50, 600);
         recreateTopic();
         cluster.getSimulation().scheduleMs(delayMs, this::recreateTopic);
-        for (int index = 0; index < RECORD_COUNT; index++) {
+        for (int index = 0; index < BATCH_COUNT; index++) {
             cluster.getSimulation()
                     .scheduleMs(
                             index % 2 == 0 ? random.nextInt(2 * delayMs) : delayMs + random.nextInt(20),
-                            this::sendRecord);
+                            this::sendBatch);
         }
     }
 
@@ -59,20 +63,26 @@ final class RecreationFault {
     }
 
     /** Each record's ID names a producer of its own, since the records have no order. None is retried. */
-    private void sendRecord() {
+    private void sendBatch() {
         Topic topic = cluster.getImage().findTopic(TOPIC_NAME);
         BrokerIncarnation leader =
                 topic == null ? null : topic.partitions().getFirst().leader();
         leaderId = leader == null ? leaderId : leader.brokerId();
-        byte[] value =
-                ByteBuffer.allocate(Long.BYTES).putLong(++recordCount << 32).array();
+        SimpleRecord[] records = new SimpleRecord[RECORDS_PER_BATCH];
+        Arrays.setAll(
+                records,
+                _ -> new SimpleRecord(
+                        0,
+                        ByteBuffer.allocate(Long.BYTES)
+                                .putLong(++recordCount << 32)
+                                .array()));
         ProduceRequestData request =
                 new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1_000);
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
                         .setName(TOPIC_NAME)
                         .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
-                                .setRecords(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value))))));
+                                .setRecords(MemoryRecords.withRecords(Compression.NONE, records)))));
         client.sendRequest(leaderId, request, 12, _ -> {});
     }
 }

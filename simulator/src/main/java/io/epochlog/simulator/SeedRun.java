@@ -78,6 +78,11 @@ public final class SeedRun {
                 seed, run.simulation.getTraceHash(), run.simulation.getStepCount(), failure, run.countBranches());
     }
 
+    public static SeedProfile drawProfile(long seed) {
+        SeedRun run = new SeedRun(seed);
+        return new SeedProfile(run.kinds, run.variant.initialFeatureVersion(), run.withTransactions);
+    }
+
     private void runPhases() {
         cluster.listNodeIds()
                 .forEach(nodeId ->

@@ -1,5 +1,9 @@
 package io.epochlog.simulator.mutation;
 
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.SeedProfile;
+import io.epochlog.simulator.SeedRun;
+import io.epochlog.simulator.cluster.FaultKind;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.CompactionState;
 import io.epochlog.testkit.mutation.Patch;
@@ -7,6 +11,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One broken rule each. */
 @SuppressWarnings("ImmutableEnumChecker")
@@ -131,6 +136,7 @@ enum Mutation {
             "AFTER_EPOCH_INCREASE",
             Patch.overrideResult("kafka.fetch.FetchCursor#withholdIfDiverged -> isDiverged", false)),
     UNREACHABLE_ISR_COUNTS_AS_FENCED(
+            "when a forced election succeeded",
             Patch.overrideResult("controller.admin.WriteFencing#requireLiveMembers -> noneMatch", false)),
     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
             "no disk has", Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
@@ -241,8 +247,62 @@ enum Mutation {
         this.patches = List.of(patches);
     }
 
-    /** Few of the first seeds have both a compacted topic and transactions; most from 75,000,000 do. */
-    int getBaseSeed() {
-        return name().startsWith("COMPACTION_") ? 75_000_000 : 0;
+    /**
+     * Returns the campaign's seeds that draw what reaches the broken rule. Few of the first seeds have both a compacted topic
+     * and transactions; most from 75,000,000 do.
+     */
+    IntStream streamSeeds() {
+        return IntStream.iterate(name().startsWith("COMPACTION_") ? 75_000_001 : 1, seed -> seed + 1)
+                .filter(seed -> isReachableIn(SeedRun.drawProfile(seed)));
+    }
+
+    private boolean isReachableIn(SeedProfile profile) {
+        boolean latestVersion = profile.initialFeatureVersion() == FeatureVersion.LATEST;
+        // Each kind is then injected more often.
+        boolean hasFewKinds = profile.kinds().size() <= 10;
+        return switch (this) {
+            case R1_DAMAGED_LOG_START_IS_APPLIED -> hasFewKinds && profile.hasFaults(FaultKind.MESSAGE_CORRUPTION);
+            case R8_LONGEST_LOG_WINS -> profile.hasFaults(FaultKind.DIVERGING_TAILS);
+            case R8_UNPROVEN_MEMBER_DECIDES,
+                    R8_PROOF_FILE_IS_NOT_COMPARED,
+                    R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE,
+                    R16_ROLLBACK_IS_NOT_MARKED,
+                    R16_ISR_SURVIVES_A_ROLLBACK ->
+                latestVersion
+                        && profile.hasFaults(FaultKind.UNDETECTED_ROLLBACKS)
+                        && profile.lacksFaults(
+                                FaultKind.DAMAGE_ON_ALL_BROKERS,
+                                FaultKind.CONTROLLER_RESTORE,
+                                FaultKind.FORCED_ELECTION,
+                                FaultKind.DIVERGING_TAILS,
+                                FaultKind.MASS_POWER_LOSS);
+            case R11_EXPIRY_WITHOUT_CONFIRMATION, R11_STAMPS_ARE_NOT_EXTRAPOLATED ->
+                latestVersion && profile.hasFaults(FaultKind.RETENTION_CHANGE);
+            case R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK ->
+                latestVersion && profile.hasFaults(FaultKind.CLOCK_JUMP, FaultKind.RETENTION_CHANGE);
+            case R11_AGE_BY_OWN_CLOCK ->
+                !latestVersion && profile.hasFaults(FaultKind.TEMPORARY_CLOCK_JUMP, FaultKind.RETENTION_CHANGE);
+            case R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK ->
+                latestVersion && hasFewKinds && profile.hasFaults(FaultKind.TOPIC_CHANGE);
+            case DELETED_FILES_ARE_NOT_RESTORED -> profile.hasFaults(FaultKind.DELETED_FILE);
+            case FORCED_ELECTION_REUSES_OFFSETS,
+                    FORCED_LEADER_KEEPS_DIVERGED_TAIL,
+                    DIVERGED_POSITION_IS_NOT_WITHHELD,
+                    UNREACHABLE_ISR_COUNTS_AS_FENCED,
+                    R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED,
+                    FORCED_ELECTION_FORGETS_DELETION,
+                    LINEAGE_IGNORED -> profile.hasFaults(FaultKind.FORCED_ELECTION);
+            case CACHED_ABORTS_ARE_OMITTED,
+                    STORED_ABORTS_ARE_OMITTED,
+                    FETCH_PASSES_STABLE_OFFSET,
+                    DELAYED_END_IS_ACCEPTED,
+                    DELAYED_OFFSET_COMMIT_IS_ACCEPTED,
+                    PENDING_OFFSET_COUNTS_AS_STABLE,
+                    ABORTED_OFFSET_TAKES_EFFECT,
+                    OLD_INSTANCE_IS_NOT_FENCED,
+                    ABORTED_BATCH_STANDS_FOR_ITS_REPETITION,
+                    FAILOVER_ABANDONS_MARKERS -> profile.withTransactions();
+            default -> true;
+        };
     }
 }

@@ -6,15 +6,17 @@ import io.epochlog.simulator.SeedRun;
 import io.epochlog.testkit.mutation.MutantLoader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Breaks one rule at a time, and requires that a promise checker fails on a seed that the product passes. */
 @Tag("long")
@@ -30,23 +32,24 @@ final class MutationTest {
             Arrays.stream(Mutation.values()).collect(Collectors.toMap(Enum::name, mutation -> mutation.patches)));
 
     @ParameterizedTest
-    @EnumSource(Mutation.class)
+    @MethodSource("streamMutations")
     void promiseCheckerDetectsMutation(Mutation mutation) throws ReflectiveOperationException {
         MUTANTS.enableMutation(mutation.name());
         int seedBudget = MEASURED_SEED_COUNT > 0 ? MEASURED_SEED_COUNT : SEED_BUDGET;
-        int chunkSize = Runtime.getRuntime().availableProcessors();
+        int chunkSize =
+                MEASURED_SEED_COUNT > 0 ? seedBudget : Runtime.getRuntime().availableProcessors();
         List<Detection> detections = new ArrayList<>();
-        for (int firstSeed = 1; firstSeed <= seedBudget; firstSeed += chunkSize) {
-            int endSeed = MEASURED_SEED_COUNT > 0 ? seedBudget + 1 : firstSeed + chunkSize;
-            detections.addAll(IntStream.range(firstSeed, endSeed)
-                    .parallel()
-                    .mapToObj(seed -> findDetection(mutation.getBaseSeed() + seed))
+        Iterator<List<Integer>> chunks = mutation.streamSeeds()
+                .limit(seedBudget)
+                .boxed()
+                .gather(Gatherers.windowFixed(chunkSize))
+                .iterator();
+        while (detections.stream().noneMatch(Detection::isPromiseViolation) && chunks.hasNext()) {
+            detections.addAll(chunks.next().parallelStream()
+                    .map(MutationTest::findDetection)
                     .flatMap(Optional::stream)
                     .filter(detection -> detection.message().contains(mutation.expectedText))
                     .toList());
-            if (MEASURED_SEED_COUNT > 0 || detections.stream().anyMatch(Detection::isPromiseViolation)) {
-                break;
-            }
         }
 
         Optional<Detection> first =
@@ -63,6 +66,11 @@ final class MutationTest {
         assertThat(SeedRun.runSeed(first.orElseThrow().seed()).failure())
                 .as("failure of the same seed without the mutation")
                 .isNull();
+    }
+
+    static Stream<Mutation> streamMutations() {
+        return Arrays.stream(Mutation.values())
+                .filter(mutation -> mutation.name().matches(System.getProperty("mutation.names", ".*")));
     }
 
     /** Runs {@code seed} on the mutant, and returns its failure, or null. */
