@@ -76,3 +76,15 @@ It then read the changes that followed, some before they reached main.
 | `ProposalTest` adds the random skip; `HealthQueryTest` has a shorter label | Exact values |
 | Reproductions: `InheritedOffset` accepts the first offset; a reset fault matches both ports; one script restarts a broker instead of expecting an election | As strict: all 300 new records must follow the offset, and the commit must survive. The fault no longer hits client connections by chance |
 | `DataCompatibilityTest` repeats `cluster verify` | As strict: only after an incomplete comparison during a pass, and it still requires success |
+
+A third model, which wrote none of them, read the following. It agrees with the verdicts above on `FirstOffsetsTest`, `PartialFailureCheck`, the successor's
+offsets, the listings, `LostForcedElectionTest`, `ProposalTest` and `DamageTest`.
+
+| Change | Verdict |
+|---|---|
+| Two expected failures of `SegmentDropMatchTest` moved to `EvidenceRepairTest` | As strict for replicated partitions: the same damage and results, now after a restart, and a different batch must not match. **The premise is narrower:** a partition with one replica, or without an intact peer, still fails such a retry, which `segmentIsDroppedIfNoReplicaOffersTheDigest` now requires |
+| `ExpiryDelayTest` deleted with its class | Its repair wait has successors in `EvidenceRepairTest`. The delay of a leadership's first expiry is gone from the product |
+| `RecreatedTopicStartTest` treats the first offset as a position in the new topic | Stricter: one below it is still tested as the deleted topic's end, and an expected failure passes |
+| `DamageTest` takes its batch count from the new epoch's start | Wider, as stated above. Neither caller now guarantees the case with three batches |
+| `MetadataRollbackTest.diskOfAnAbandonedHistoryWinsNoElectionAfterARecovery`, an expected failure, became `abandonedDiskTakesNoPartInARecovery` and `abandonedDiskIsRefusedAfterTwoRecoveries` | The assertions are stricter: the refusal, and all ten records. **The set-up is narrower:** its abandoned history has no elections, because the checker cannot follow epochs that went back. An abandoned disk with higher epochs is now tested only without a recovery |
+| Its expected failure with a clock that was ahead became `diskOfAHistoryWithItsOwnActivationsIsRefused` | Stricter: the refusal and the rebuild instead of an active controller, in four variants. The set-up gained an election, so a disk whose WAL lacks the last activation is not among them |
