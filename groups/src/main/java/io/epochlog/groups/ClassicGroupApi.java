@@ -2,8 +2,8 @@ package io.epochlog.groups;
 
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.common.MemberMemory;
-import io.epochlog.groups.group.ClassicOwnership;
 import io.epochlog.groups.group.GroupMachine;
+import io.epochlog.groups.group.StaticReplacement;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
@@ -172,6 +172,30 @@ final class ClassicGroupApi {
         // A member's metadata lists its partitions, and so varies between rebalances.
         machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
         requireKnownProtocols(machine, context, request);
+        String replacedId = request.memberId().isEmpty() && machine.findGroup() instanceof ClassicGroup group
+                ? group.staticMemberId(request.groupInstanceId())
+                : null;
+        if (replacedId != null
+                && machine.findGroup() instanceof ClassicGroup group
+                && group.isInState(ClassicGroupState.STABLE)
+                && group.supportsProtocols(request.protocolType(), request.protocols())) {
+            new StaticReplacement(machine, group).replaceMember(context, request, replacedId, reply);
+        } else {
+            runKafkaJoin(machine, context, request, reply);
+        }
+        if (machine.findGroup() instanceof ClassicGroup group) {
+            machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
+            if (replacedId != null && !group.hasMember(replacedId)) {
+                machine.cancelSessionTimeout(replacedId);
+            }
+        }
+    }
+
+    private static void runKafkaJoin(
+            GroupMachine machine,
+            RequestContext context,
+            JoinGroupRequestData request,
+            CompletableFuture<JoinGroupResponseData> reply) {
         boolean wasConsumerGroup = machine.findGroup() instanceof ConsumerGroup;
         CoordinatorResult<Boolean, CoordinatorRecord> result =
                 machine.getStateMachine().classicGroupJoin(context, request, reply, true);
@@ -183,16 +207,6 @@ final class ClassicGroupApi {
             machine.startRebalance(group, "the group has migrated to the classic protocol");
         }
         machine.applyResult(result);
-        if (machine.findGroup() instanceof ClassicGroup group) {
-            machine.getClassicMembership().recordJoin(group, identityBytes, addedBytes);
-            if (replacedProtocols != null && request.memberId().isEmpty()) {
-                machine.recordDepartures();
-                if (reply.isDone() && reply.join().errorCode() == Errors.NONE.code()) {
-                    new ClassicOwnership(machine, group)
-                            .handleStaticReplacement(replacedProtocols, request.protocols());
-                }
-            }
-        }
     }
 
     /** Kafka would refuse a protocol that loaded members may support with a fatal error. A rebalance reveals theirs. */
@@ -275,10 +289,7 @@ final class ClassicGroupApi {
 
     private static LeaveGroupResponseData runLeave(
             GroupMachine machine, RequestContext context, LeaveGroupRequestData request) {
-        LeaveGroupResponseData response =
-                machine.applyResult(machine.getStateMachine().classicGroupLeave(context, request));
-        machine.recordDepartures();
-        return response;
+        return machine.applyResult(machine.getStateMachine().classicGroupLeave(context, request));
     }
 
     private static LeaveGroupResponseData createLeaveFailure(LeaveGroupRequestData request, Errors error) {

@@ -1,10 +1,13 @@
 package io.epochlog.groups.group;
 
 import io.epochlog.groups.common.MemberMemory;
-import io.epochlog.groups.log.LiveRecords;
+import io.epochlog.groups.log.ClassicMemberChange;
+import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue.MemberMetadata;
@@ -20,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClassicMembership {
     private static final int DEPARTED_SESSION_TIMEOUT_MS = 0;
-    /** Members are recounted once the estimate has grown by this fraction, so that a join takes constant amortized time. */
+    /** Members are recounted once their number or estimate has changed by this fraction, so that a join or departure takes constant amortized time. */
     private static final int RECOUNT_DIVISOR = 8;
 
     private final GroupHost host;
     private long countedBytes;
     private long uncountedBytes;
+    private int countedMemberCount;
+    private int countedGenerationId;
     private long maxIdentityBytes;
     private long reservedRecordBytes;
     private int loadedGenerationId = -1;
@@ -70,18 +75,35 @@ public final class ClassicMembership {
         return generationId;
     }
 
-    void recordDepartures(ClassicGroup group) {
-        LiveRecords.Entry entry = host.getLiveRecords().findClassicEntry(group.groupId());
-        if (entry != null) {
-            for (MemberMetadata member :
-                    ((GroupMetadataValue) entry.getRecord().value().message()).members()) {
-                if (member.sessionTimeout() != DEPARTED_SESSION_TIMEOUT_MS && !group.hasMember(member.memberId())) {
-                    member.setSessionTimeout(DEPARTED_SESSION_TIMEOUT_MS);
-                    host.getWriter().rewriteEntry(entry);
-                }
+    /** Must follow every operation, with the members that it has removed. */
+    void recordDepartures(ClassicGroup group, List<String> departedIds) {
+        for (String memberId : departedIds) {
+            MemberMetadata member = host.getLiveRecords().findClassicMember(group.groupId(), memberId);
+            if (member != null && member.sessionTimeout() != DEPARTED_SESSION_TIMEOUT_MS) {
+                member.setSessionTimeout(DEPARTED_SESSION_TIMEOUT_MS);
+                host.getWriter().addMemberChange(new ClassicMemberChange(group.groupId(), memberId, member));
             }
         }
-        recountHeapBytes(group);
+        if (group.generationId() != countedGenerationId
+                || Math.abs(countMembers(group) - countedMemberCount) > countedMemberCount / RECOUNT_DIVISOR) {
+            recountHeapBytes(group);
+        }
+    }
+
+    /** {@code member} has replaced a static one in a stable group. */
+    void recordReplacement(ClassicGroup group, String previousMemberId, ClassicGroupMember member) {
+        MemberMetadata previous =
+                Objects.requireNonNull(host.getLiveRecords().findClassicMember(group.groupId(), previousMemberId));
+        host.getWriter()
+                .addMemberChange(new ClassicMemberChange(
+                        group.groupId(),
+                        previousMemberId,
+                        previous.duplicate()
+                                .setMemberId(member.memberId())
+                                .setRebalanceTimeout(member.rebalanceTimeoutMs())
+                                .setSessionTimeout(member.sessionTimeoutMs())
+                                .setSubscription(
+                                        member.metadata(group.protocolName().orElseThrow()))));
     }
 
     void recordLoad(ClassicGroup group) {
@@ -106,6 +128,8 @@ public final class ClassicMembership {
     private void recountHeapBytes(ClassicGroup group) {
         countedBytes = MemberMemory.estimateClassicBytes(group) + maxIdentityBytes * group.numPendingJoinMembers();
         uncountedBytes = 0;
+        countedMemberCount = countMembers(group);
+        countedGenerationId = group.generationId();
         reservedRecordBytes = group.allMembers().stream()
                 .mapToLong(member -> MemberMemory.estimateLoggedSubscriptionBytes(member.supportedProtocols()))
                 .sum();
@@ -118,6 +142,10 @@ public final class ClassicMembership {
 
     long getHeapBytes() {
         return countedBytes + uncountedBytes;
+    }
+
+    private static int countMembers(ClassicGroup group) {
+        return group.numMembers() + group.numPendingJoinMembers();
     }
 
     private static String formatMarkerId(GroupMetadataValue value) {

@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * its assignment is outdated, but a restarted static member inherits an assignment without any assignor running. Confined
  * to the group thread.
  */
-public record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
-    public void handleStaticReplacement(
+record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
+    void handleStaticReplacement(
             Collection<JoinGroupRequestProtocol> previousProtocols, Collection<JoinGroupRequestProtocol> protocols) {
         if (isStableConsumerGroup()
                 && (!parseTopicNames(previousProtocols).equals(parseTopicNames(protocols))
-                        || hasUnassignedPartition())) {
+                        || machine.hasUnassignedPartition(group, this::searchUnassignedPartition))) {
             machine.startRebalance(group, "a static member has replaced one with an outdated assignment");
         }
     }
@@ -35,7 +35,7 @@ public record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
     void checkPartitionCounts() {
         if (isStableConsumerGroup()
                 && group.allMembers().stream().anyMatch(ClassicGroupMember::isStaticMember)
-                && hasUnassignedPartition()) {
+                && machine.hasUnassignedPartition(group, this::searchUnassignedPartition)) {
             machine.startRebalance(group, "a subscribed partition is not assigned");
         }
     }
@@ -45,7 +45,7 @@ public record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
     }
 
     /** Returns whether a subscribed partition is assigned to none of its subscribers. */
-    private boolean hasUnassignedPartition() {
+    private boolean searchUnassignedPartition() {
         Map<String, BitSet> assignedIndexesByTopic = new HashMap<>();
         Set<String> subscribedNames = new HashSet<>();
         for (ClassicGroupMember member : group.allMembers()) {

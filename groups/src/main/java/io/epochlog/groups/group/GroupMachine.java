@@ -7,6 +7,7 @@ import io.epochlog.groups.kafka.KafkaInternals;
 import io.epochlog.groups.log.LiveRecords;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
@@ -20,6 +21,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
@@ -56,6 +58,7 @@ public final class GroupMachine {
     private final MembershipLog membershipLog;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
+    private int fullyAssignedGenerationId = -1;
     private boolean handlingTimeout;
 
     /** {@code taskRunner} runs the work that no request starts. */
@@ -73,10 +76,10 @@ public final class GroupMachine {
                 timeout -> taskRunner.accept(this, () -> {
                     handlingTimeout = true;
                     applyResult(timeout.generateRecords());
-                    recordDepartures();
-                    logMembership();
+                    observeMembers();
                     handlingTimeout = false;
                 }));
+        scheduler.setKeyListener(membershipLog::observeTimer);
         silentMembers = new SilentMembers(this, host, scheduler);
         stateMachine = context.getFactory().createShard(scheduler);
         manager = KafkaInternals.getGroupManager(stateMachine);
@@ -156,6 +159,7 @@ public final class GroupMachine {
     }
 
     public void handleTopicChanges(TopicCatalog.Delta delta) {
+        fullyAssignedGenerationId = -1;
         manager.onMetadataUpdate(delta, getTopics());
         regexes.handleTopicChanges(delta);
         if (findGroup() instanceof ClassicGroup group
@@ -198,7 +202,7 @@ public final class GroupMachine {
                     .setGroupId(group.groupId())
                     .setMembers(List.of(new MemberIdentity().setGroupInstanceId(instanceId)));
             applyResult(getStateMachine().classicGroupLeave(context, request));
-            recordDepartures();
+            observeMembers();
         }
     }
 
@@ -211,15 +215,29 @@ public final class GroupMachine {
         return context.getLoop().getMonotonicMs() < recentUpgradeEndMs;
     }
 
-    /** Must follow every operation that can remove a member of a classic group. */
-    public void recordDepartures() {
+    /** Must follow every operation. */
+    public void observeMembers() {
+        List<String> departedIds = membershipLog.observeGroup(findGroup(), handlingTimeout);
         if (findGroup() instanceof ClassicGroup group) {
-            classicMembership.recordDepartures(group);
+            classicMembership.recordDepartures(group, departedIds);
         }
     }
 
-    public void logMembership() {
-        membershipLog.observeGroup(findGroup(), handlingTimeout);
+    void restartSessionTimeout(ClassicGroup group, ClassicGroupMember member) {
+        manager.rescheduleClassicGroupMemberHeartbeat(group, member);
+    }
+
+    /** Kafka leaves the timer of a replaced static member running. */
+    public void cancelSessionTimeout(String memberId) {
+        scheduler.cancel(KafkaInternals.formatClassicSessionKey(groupId, memberId));
+    }
+
+    /** Returns {@code search}'s result, which is computed once for each generation and set of topics. */
+    boolean hasUnassignedPartition(ClassicGroup group, BooleanSupplier search) {
+        if (group.generationId() != fullyAssignedGenerationId && !search.getAsBoolean()) {
+            fullyAssignedGenerationId = group.generationId();
+        }
+        return group.generationId() != fullyAssignedGenerationId;
     }
 
     /** Throws GROUP_MAX_SIZE_REACHED unless the group may exist and its members may take {@code addedBytes} more. */

@@ -1,10 +1,15 @@
 package io.epochlog.groups.group;
 
+import io.epochlog.groups.kafka.KafkaInternals;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
@@ -12,15 +17,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the members that join and leave one group. Confined to the group thread. */
+/** Detects and logs the members that join and leave one group. Confined to the group thread. */
 final class MembershipLog {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipLog.class);
 
     private final String groupId;
     private final Set<String> memberIds = new LinkedHashSet<>();
+    private final String sessionKeyPrefix;
+    private final List<String> candidateIds = new ArrayList<>();
 
     MembershipLog(String groupId) {
         this.groupId = groupId;
+        sessionKeyPrefix = KafkaInternals.formatClassicSessionKey(groupId, "");
     }
 
     /** Notes the members that a load has found. */
@@ -44,16 +52,40 @@ final class MembershipLog {
         }
     }
 
-    /** Follows each operation. A classic group's members are compared only if their number has changed. */
-    void observeGroup(@Nullable Group group, boolean afterTimeout) {
-        if (group instanceof ClassicGroup classicGroup && classicGroup.numMembers() != memberIds.size()) {
-            memberIds.stream()
-                    .filter(memberId -> !classicGroup.hasMember(memberId))
-                    .toList()
-                    .forEach(memberId -> removeMember(memberId, afterTimeout));
-            classicGroup
-                    .allMembers()
-                    .forEach(member -> addMember(member.memberId(), member.clientId(), member.clientHost()));
+    /** A classic group writes no record for a join or departure, but changes that member's session timer. */
+    void observeTimer(String key) {
+        if (key.startsWith(sessionKeyPrefix)) {
+            candidateIds.add(key.substring(sessionKeyPrefix.length()));
+        }
+    }
+
+    /**
+     * Follows each operation, and returns the members that have left a classic group. All members are compared only if the
+     * timers do not explain their number, as after a migration.
+     */
+    List<String> observeGroup(@Nullable Group group, boolean afterTimeout) {
+        List<String> departedIds = new ArrayList<>();
+        if (group instanceof ClassicGroup classicGroup) {
+            compareMembers(classicGroup, candidateIds, afterTimeout, departedIds);
+            if (classicGroup.numMembers() != memberIds.size()) {
+                compareMembers(classicGroup, List.copyOf(memberIds), afterTimeout, departedIds);
+                compareMembers(classicGroup, classicGroup.allMemberIds(), afterTimeout, departedIds);
+            }
+        }
+        candidateIds.clear();
+        return departedIds;
+    }
+
+    private void compareMembers(
+            ClassicGroup group, Collection<String> comparedIds, boolean afterTimeout, List<String> departedIds) {
+        for (String memberId : comparedIds) {
+            ClassicGroupMember member = group.member(memberId);
+            if (member != null) {
+                addMember(memberId, member.clientId(), member.clientHost());
+            } else if (memberIds.contains(memberId)) {
+                removeMember(memberId, afterTimeout);
+                departedIds.add(memberId);
+            }
         }
     }
 

@@ -20,6 +20,7 @@ public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord>
     private final SessionClock clock;
     private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
     private final Map<String, Timeout> timeouts = new HashMap<>();
+    private Consumer<String> keyListener = _ -> {};
 
     /** Every heartbeat postpones a timeout. That only changes the deadline; the loop's timer is renewed when it fires. */
     private final class Timeout {
@@ -41,6 +42,7 @@ public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord>
                 timer = loop.scheduleNanos(remainingNanos, this::handleExpiry);
             } else {
                 timeouts.remove(key);
+                keyListener.accept(key);
                 runner.accept(operation);
             }
         }
@@ -52,9 +54,15 @@ public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord>
         this.runner = runner;
     }
 
+    /** {@code listener} gets the key of each timer that is scheduled, is cancelled or expires. */
+    public void setKeyListener(Consumer<String> listener) {
+        keyListener = listener;
+    }
+
     @Override
     public void schedule(
             String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+        keyListener.accept(key);
         long delayNanos = unit.toNanos(Math.max(0, delay));
         long deadlineNanos = clock.registerDeadline(delayNanos);
         Timeout timeout = timeouts.get(key);
@@ -88,6 +96,7 @@ public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord>
 
     @Override
     public void cancel(String key) {
+        keyListener.accept(key);
         Timeout timeout = timeouts.remove(key);
         if (timeout != null) {
             timeout.timer.cancel();

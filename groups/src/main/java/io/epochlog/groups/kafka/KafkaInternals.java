@@ -46,6 +46,11 @@ public final class KafkaInternals {
         return REBALANCE_STARTER.prepareRebalance(manager, group, reason);
     }
 
+    /** Returns {@code GroupMetadataManager.classicGroupHeartbeatKey}, the key of a classic member's session timer. */
+    public static String formatClassicSessionKey(String groupId, String memberId) {
+        return "heartbeat-" + groupId + "-" + memberId;
+    }
+
     public static GroupMetadataManager getGroupManager(GroupCoordinatorShard shard) {
         return (GroupMetadataManager) GROUP_MANAGER.get(shard);
     }

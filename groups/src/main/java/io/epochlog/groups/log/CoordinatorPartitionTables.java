@@ -8,7 +8,7 @@ import io.epochlog.groups.transaction.ProducerRegistration;
 import io.epochlog.runtime.codec.Codec;
 import java.util.List;
 
-/** The {@link RecordTable}s of one offsets partition. Key types -1 and -2 belong to {@link OffsetRecords}. */
+/** The {@link RecordTable}s of one offsets partition. Key types -1 and -2 belong to {@link OffsetRecords}, and -502 to {@link ClassicMemberChange}. */
 public record CoordinatorPartitionTables(
         RecordTable<String, ProducerRegistration> registrations,
         RecordTable<Long, PendingOffset> pendingOffsets,

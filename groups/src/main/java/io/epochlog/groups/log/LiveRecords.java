@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -20,6 +22,7 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmen
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue.MemberMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +61,9 @@ public final class LiveRecords {
     /** A record that was live when it was listed. */
     public static final class Entry {
         private final CoordinatorRecord record;
-        private final int sizeBytes;
+        private int sizeBytes;
         private boolean superseded;
+        private @Nullable Map<String, Integer> indexesByMemberId;
 
         private Entry(CoordinatorRecord record, int sizeBytes) {
             this.record = record;
@@ -72,6 +76,21 @@ public final class LiveRecords {
 
         public boolean isSuperseded() {
             return superseded;
+        }
+
+        private GroupMetadataValue getClassicGroup() {
+            return (GroupMetadataValue) record.value().message();
+        }
+
+        private Map<String, Integer> getMemberIndexes() {
+            if (indexesByMemberId == null) {
+                indexesByMemberId = new HashMap<>();
+                List<MemberMetadata> members = getClassicGroup().members();
+                for (int index = 0; index < members.size(); index++) {
+                    indexesByMemberId.put(members.get(index).memberId(), index);
+                }
+            }
+            return indexesByMemberId;
         }
     }
 
@@ -91,9 +110,9 @@ public final class LiveRecords {
         if (record.value() == null) {
             supersedeEntry(group, entries.remove(record.key()));
         } else {
-            sizeBytes += recordSizeBytes;
-            group.heapBytes += MemberMemory.estimateRecordBytes(record, recordSizeBytes);
-            supersedeEntry(group, entries.put(record.key(), new Entry(record, recordSizeBytes)));
+            Entry entry = new Entry(record, recordSizeBytes);
+            addToTotals(group, entry, 1);
+            supersedeEntry(group, entries.put(record.key(), entry));
         }
         if (entries.isEmpty()) {
             group.entriesByKind.remove(kind);
@@ -101,6 +120,29 @@ public final class LiveRecords {
         if (group.entriesByKind.isEmpty()) {
             groups.remove(location.groupId());
         }
+    }
+
+    /** Changes the group's record in place, in constant amortized time. */
+    public void applyMemberChange(ClassicMemberChange change) {
+        Entry entry = findClassicEntry(change.groupId());
+        if (entry == null) {
+            return;
+        }
+        Integer index = entry.getMemberIndexes().remove(change.previousMemberId());
+        if (index == null) {
+            return; // The member's own change preceded feature version 4, so the whole record follows in this write.
+        }
+        GroupMetadataValue value = entry.getClassicGroup();
+        MemberMetadata previous = value.members().set(index, change.member());
+        entry.getMemberIndexes().put(change.member().memberId(), index);
+        if (change.previousMemberId().equals(value.leader())) {
+            value.setLeader(change.member().memberId());
+        }
+        GroupRecords group = Objects.requireNonNull(groups.get(change.groupId()));
+        addToTotals(group, entry, -1);
+        entry.sizeBytes +=
+                ClassicMemberChange.computeSizeBytes(change.member()) - ClassicMemberChange.computeSizeBytes(previous);
+        addToTotals(group, entry, 1);
     }
 
     /** Returns all live records in replay order. */
@@ -133,13 +175,23 @@ public final class LiveRecords {
         return group == null ? 0 : group.heapBytes;
     }
 
-    public @Nullable Entry findClassicEntry(String groupId) {
+    @Nullable
+    Entry findClassicEntry(String groupId) {
         return getEntries(groupId, Kind.CLASSIC_GROUP).stream().findFirst().orElse(null);
     }
 
     public @Nullable GroupMetadataValue findClassicGroup(String groupId) {
         Entry entry = findClassicEntry(groupId);
-        return entry == null ? null : (GroupMetadataValue) entry.record.value().message();
+        return entry == null ? null : entry.getClassicGroup();
+    }
+
+    public @Nullable MemberMetadata findClassicMember(String groupId, String memberId) {
+        Entry entry = findClassicEntry(groupId);
+        if (entry == null) {
+            return null;
+        }
+        Integer index = entry.getMemberIndexes().get(memberId);
+        return index == null ? null : entry.getClassicGroup().members().get(index);
     }
 
     public boolean isConsumerGroup(String groupId) {
@@ -170,9 +222,13 @@ public final class LiveRecords {
     private void supersedeEntry(GroupRecords group, @Nullable Entry entry) {
         if (entry != null) {
             entry.superseded = true;
-            sizeBytes -= entry.sizeBytes;
-            group.heapBytes -= MemberMemory.estimateRecordBytes(entry.record, entry.sizeBytes);
+            addToTotals(group, entry, -1);
         }
+    }
+
+    private void addToTotals(GroupRecords group, Entry entry, long sign) {
+        sizeBytes += sign * entry.sizeBytes;
+        group.heapBytes += sign * MemberMemory.estimateRecordBytes(entry.record, entry.sizeBytes);
     }
 
     private static Location locateKey(ApiMessage message) {

@@ -74,6 +74,7 @@ public final class OffsetsLogFormat {
     public static final class Decoder {
         private final ObjIntConsumer<CoordinatorRecord> recordSink;
         private final Consumer<OffsetChange> offsetSink;
+        private final Consumer<ClassicMemberChange> memberSink;
         private final List<RecordTable<?, ?>> tables;
         private final Metrics.Counter incompleteWrites;
         private @Nullable ByteArrayOutputStream payload;
@@ -82,11 +83,13 @@ public final class OffsetsLogFormat {
         public Decoder(
                 ObjIntConsumer<CoordinatorRecord> recordSink,
                 Consumer<OffsetChange> offsetSink,
+                Consumer<ClassicMemberChange> memberSink,
                 List<RecordTable<?, ?>> tables,
                 Metrics.Counter incompleteWrites) {
             this.tables = tables;
             this.recordSink = recordSink;
             this.offsetSink = offsetSink;
+            this.memberSink = memberSink;
             this.incompleteWrites = incompleteWrites;
         }
 
@@ -135,6 +138,10 @@ public final class OffsetsLogFormat {
                 ByteBuffer value = readField(bytes);
                 if (OffsetRecords.isChangeKey(Objects.requireNonNull(key))) {
                     changes.add(OffsetRecords.decodeChange(key, Objects.requireNonNull(value)));
+                    continue;
+                }
+                if (ClassicMemberChange.isChangeKey(key)) {
+                    memberSink.accept(ClassicMemberChange.decodeRecord(key, Objects.requireNonNull(value)));
                     continue;
                 }
                 if (tables.stream().anyMatch(table -> table.loadRecord(key, value))) {

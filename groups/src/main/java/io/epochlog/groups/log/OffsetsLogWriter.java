@@ -7,13 +7,17 @@ import io.epochlog.groups.offsets.OffsetStore;
 import io.epochlog.groups.offsets.PartitionCommitTimes;
 import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.PacedTask;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * is committed. A crash at any point leaves only redundant copies.
  */
 public final class OffsetsLogWriter {
+    /** R15: a write exceeds this many batches by the records of at most one request. */
+    private static final int MAX_PAYLOAD_BATCH_COUNT = 8;
+
     private final EventLoop loop;
     private final GroupSettings settings;
     private final GroupMetrics metrics;
@@ -36,6 +43,7 @@ public final class OffsetsLogWriter {
     private final CoordinatorPartitionTables tables;
     private final OffsetsLogContext context;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
+    private final Queue<Runnable> deferredOperations = new ArrayDeque<>();
     private final PacedTask writeTask;
     private ByteArrayOutputStream nextPayload = new ByteArrayOutputStream();
     private List<Runnable> nextWriteActions = new ArrayList<>();
@@ -82,6 +90,12 @@ public final class OffsetsLogWriter {
         tables.listTables().forEach(table -> table.setChangeListener(this::requestWrite));
     }
 
+    /** Runs a request's {@code operation} after all earlier ones, once the next write has space. */
+    public void submitOperation(Runnable operation) {
+        deferredOperations.add(operation);
+        runDeferredOperations();
+    }
+
     /** Starts a write even if it has no records. */
     public void requestWrite() {
         writeRequested = true;
@@ -115,6 +129,17 @@ public final class OffsetsLogWriter {
         writeTask.requestRun();
     }
 
+    /** Below feature version 4, the log holds only whole group records. */
+    public void addMemberChange(ClassicMemberChange change) {
+        liveRecords.applyMemberChange(change);
+        if (context.getTopics().getFeatureVersion() >= FeatureVersion.V4) {
+            change.encodeRecord(nextPayload);
+            writeTask.requestRun();
+        } else {
+            rewriteEntry(Objects.requireNonNull(liveRecords.findClassicEntry(change.groupId())));
+        }
+    }
+
     /** Logs a live record that was modified in place, once per write however often it changes. */
     public void rewriteEntry(LiveRecords.Entry entry) {
         modifiedEntries.add(entry);
@@ -137,6 +162,14 @@ public final class OffsetsLogWriter {
 
     public void close() {
         closed = true;
+    }
+
+    private void runDeferredOperations() {
+        while (!closed
+                && !deferredOperations.isEmpty()
+                && nextPayload.size() < (long) MAX_PAYLOAD_BATCH_COUNT * settings.maxBatchBytes()) {
+            deferredOperations.remove().run();
+        }
     }
 
     private boolean hasUnwrittenRecords() {
@@ -197,6 +230,7 @@ public final class OffsetsLogWriter {
         nextWriteActions = new ArrayList<>();
         nextPayload = new ByteArrayOutputStream();
         log.appendBatches(batches, baseOffset -> finishWrite(baseOffset, actions));
+        runDeferredOperations();
     }
 
     /**

@@ -125,7 +125,7 @@ final class ActiveGroups {
         if (!runOrReset(machine, machine.getRegexes()::updateResolutions)) {
             return true;
         }
-        machine.logMembership();
+        machine.observeMembers();
         if (machine.isIdle()) {
             stopMachine(machine);
             return true;

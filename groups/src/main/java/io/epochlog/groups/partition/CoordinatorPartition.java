@@ -110,9 +110,10 @@ public final class CoordinatorPartition implements GroupHost {
 
     /** Runs {@code operation}. At most one callback runs, and none if the coordinator partition is closed first. */
     <T> void runOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
-        if (closed) {
-            return;
-        }
+        writer.submitOperation(() -> executeOperation(operation, onReply, onError));
+    }
+
+    private <T> void executeOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
         CompletableFuture<T> reply = new CompletableFuture<>();
         var _ = reply.whenComplete((response, exception) -> replies.add(
                 exception == null

@@ -25,6 +25,7 @@ final class CoordinatorPartitionLoader {
         this.decoder = new OffsetsLogFormat.Decoder(
                 liveRecords::applyRecord,
                 offsets::applyChange,
+                liveRecords::applyMemberChange,
                 tables.listTables(),
                 thread.getMetrics().incompleteWrites());
     }

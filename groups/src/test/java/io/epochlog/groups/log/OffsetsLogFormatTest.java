@@ -17,7 +17,8 @@ class OffsetsLogFormatTest {
                 .next()
                 .value();
         value.put(value.position() + Integer.BYTES, (byte) 2);
-        OffsetsLogFormat.Decoder decoder = new OffsetsLogFormat.Decoder((_, _) -> {}, _ -> {}, List.of(), _ -> {});
+        OffsetsLogFormat.Decoder decoder =
+                new OffsetsLogFormat.Decoder((_, _) -> {}, _ -> {}, _ -> {}, List.of(), _ -> {});
         assertThatThrownBy(() -> decoder.decodeBatches(batch)).hasMessageContaining("has formatVersion=2");
     }
 }
