@@ -32,6 +32,7 @@ public final class SimulatedDisk implements Disk {
     private final Set<Inode> unwritableInodes = new HashSet<>();
     private final Set<Inode> corruptInodes = new HashSet<>();
     private long capacityBytes = 1L << 40;
+    private long maxInodeCount = Long.MAX_VALUE;
     private long usedBytes;
     private long operationCount;
     private long syncCount;
@@ -90,6 +91,11 @@ public final class SimulatedDisk implements Disk {
     /** Makes writes fail that would grow the sum of all file sizes beyond {@code capacityBytes}. */
     public void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Lets {@code count} more files and directories be created, besides those that replace deleted ones. */
+    public void setFreeInodeCount(long count) {
+        maxInodeCount = tree.getEntries().size() + count;
     }
 
     /** Models the end of a process: open files become invalid, pending faults are cleared and no data is lost. */
@@ -283,6 +289,7 @@ public final class SimulatedDisk implements Disk {
     public void createDirectories(String directory) throws IOException {
         if (!exists(directory)) {
             createDirectories(DirectoryTree.getParent(directory));
+            requireFreeInode(directory);
             countOperation();
             tree.moveInode(new Inode(true), null, directory);
         }
@@ -360,6 +367,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public long getFreeInodeCount() {
+        return Math.max(0, maxInodeCount - tree.getEntries().size());
+    }
+
+    @Override
     public long getTotalBytes() {
         return capacityBytes;
     }
@@ -378,11 +390,18 @@ public final class SimulatedDisk implements Disk {
         Inode inode = tree.getEntries().get(path);
         if (inode == null) {
             requireDirectory(DirectoryTree.getParent(path));
+            requireFreeInode(path);
             countOperation();
             inode = new Inode(false);
             tree.moveInode(inode, null, path);
         }
         return inode;
+    }
+
+    private void requireFreeInode(String path) throws FileSystemException {
+        if (getFreeInodeCount() == 0) {
+            throw new FileSystemException(path, null, "No space left on device");
+        }
     }
 
     private void requireDirectory(String directory) throws NoSuchFileException {

@@ -77,6 +77,9 @@ public interface Disk {
 
     long getUsableBytes() throws IOException;
 
+    /** Returns how many more files and directories can be created, or {@link Long#MAX_VALUE} if the file system states no limit. */
+    long getFreeInodeCount() throws IOException;
+
     long getTotalBytes() throws IOException;
 
     /**

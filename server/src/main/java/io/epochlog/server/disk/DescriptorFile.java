@@ -42,11 +42,16 @@ final class DescriptorFile implements DiskFile {
     DescriptorFile(KernelAbi abi, Path path) throws IOException {
         this.path = path;
         try (Arena arena = Arena.ofConfined()) {
-            long name = arena.allocateFrom(ValueLayout.JAVA_BYTE, (path + "\0").getBytes(FILE_NAME_CHARSET))
-                    .address();
+            long name = allocateName(arena, path);
             descriptor = (int) requireSuccess(OPEN.callUninterrupted(
                     name, O_RDWR_CREAT_CLOEXEC | abi.directFlag(), READ_WRITE_PERMISSIONS, 0, 0));
         }
+    }
+
+    /** Returns the address of {@code path} as a C string. */
+    static long allocateName(Arena arena, Path path) {
+        return arena.allocateFrom(ValueLayout.JAVA_BYTE, (path + "\0").getBytes(FILE_NAME_CHARSET))
+                .address();
     }
 
     /** Returns the address of the position of {@code buffer}, which the caller keeps reachable while it uses that. */

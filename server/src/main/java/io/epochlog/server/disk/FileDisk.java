@@ -272,6 +272,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public long getFreeInodeCount() throws IOException {
+        return abi == null ? Long.MAX_VALUE : InodeCounter.countFreeInodes(root);
+    }
+
+    @Override
     public long getTotalBytes() throws IOException {
         return fileStore.getTotalSpace();
     }

@@ -16,7 +16,6 @@ import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreLoader;
 import io.epochlog.storage.log.StoreState;
 import io.epochlog.storage.record.BatchHeader;
-import io.epochlog.storage.wal.DiskSpaceMonitor;
 import io.epochlog.storage.wal.WalEntry;
 import io.epochlog.storage.wal.WalFileSet;
 import io.epochlog.storage.wal.WalProof;
@@ -57,7 +56,8 @@ public final class StoreJournal {
         this.context = context;
         state = loader.getState();
         cache = loader.getCache();
-        diskSpace = new DiskSpaceMonitor(context, cache, loader.getWalEnd().address());
+        diskSpace =
+                new DiskSpaceMonitor(context, state, cache, loader.getWalEnd().address());
         quarantineSpace = new QuarantineSpace(context.disk(), diskSpace.getReserveBytes());
         producerFiles = new ProducerFiles(context, this, loader);
         walVerifier = new WalVerifier(context, this);

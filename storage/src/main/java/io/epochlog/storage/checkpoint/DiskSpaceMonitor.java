@@ -1,12 +1,13 @@
-package io.epochlog.storage.wal;
+package io.epochlog.storage.checkpoint;
 
 import io.epochlog.storage.cache.TailCache;
 import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.log.StoreState;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tracks whether free space is below the reserve. Checks after writes, while full and on request. State thread. */
+/** Tracks whether the free bytes or inodes are below their reserve. Checks after writes, while full and on request. State thread. */
 public final class DiskSpaceMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
     private static final int CHECKS_PER_RESERVE = 32;
@@ -16,10 +17,20 @@ public final class DiskSpaceMonitor {
     /** Snapshot exports for a replica's catch-up leave a quarter of the reserve, so that consumer groups continue. */
     private static final int CATCH_UP_RESERVE_DIVISOR = 4;
 
+    /** For the WAL, the manifest and the metadata. */
+    private static final int BASE_INODE_COUNT = 64;
+
+    /** A checkpoint can create a log's directory, a segment with its index and summary, and a producer file. */
+    private static final int INODES_PER_LOG = 5;
+
     private final StoreContext context;
+    private final StoreState state;
     private final TailCache cache;
     private final long reserveBytes;
     private long usableBytes;
+    private long freeInodeCount = Long.MAX_VALUE;
+    private boolean inodesExhausted;
+    private boolean reportedFull;
     private long walAddress;
 
     /** The WAL's end and its checkpointed address before {@link #usableBytes} was measured. */
@@ -32,22 +43,24 @@ public final class DiskSpaceMonitor {
     private boolean checking;
 
     /** Blocks for the first check. */
-    public DiskSpaceMonitor(StoreContext context, TailCache cache, long walAddress) throws IOException {
+    public DiskSpaceMonitor(StoreContext context, StoreState state, TailCache cache, long walAddress)
+            throws IOException {
+        this.state = state;
         this.context = context;
         this.cache = cache;
         this.walAddress = walAddress;
         reserveBytes =
                 Math.min(context.settings().diskReserveBytes(), context.disk().getTotalBytes() / 8);
-        usableBytes = Long.MAX_VALUE;
-        completeCheck(context.disk().getUsableBytes(), walAddress, cache.getCheckpointedAddress());
+        completeCheck(measureFreeSpace(), walAddress, cache.getCheckpointedAddress());
     }
 
+    /** One request can write to every log, so the inodes must suffice for all of them, also for those that were just created. */
     public boolean isDiskFull() {
-        return usableBytes < reserveBytes;
+        return usableBytes < reserveBytes || freeInodeCount < computeInodeReserve(state.getLogCount());
     }
 
     public boolean isReserveExhausted() {
-        return usableBytes < reserveBytes / EXHAUSTED_RESERVE_DIVISOR;
+        return usableBytes < reserveBytes / EXHAUSTED_RESERVE_DIVISOR || inodesExhausted;
     }
 
     /**
@@ -102,13 +115,29 @@ public final class DiskSpaceMonitor {
         long checkpointAddress = cache.getCheckpointedAddress();
         context.writeWithRetry(
                 context.threads().getWalThread(),
-                context.disk()::getUsableBytes,
-                measuredBytes -> completeCheck(measuredBytes, startWalAddress, checkpointAddress));
+                this::measureFreeSpace,
+                space -> completeCheck(space, startWalAddress, checkpointAddress));
     }
 
-    private void completeCheck(long measuredBytes, long startWalAddress, long checkpointAddress) {
-        boolean wasFull = isDiskFull();
-        usableBytes = measuredBytes;
+    private FreeSpace measureFreeSpace() throws IOException {
+        return new FreeSpace(context.disk().getUsableBytes(), context.disk().getFreeInodeCount());
+    }
+
+    private static long computeInodeReserve(long logCount) {
+        return BASE_INODE_COUNT + INODES_PER_LOG * logCount;
+    }
+
+    private long countLogsWithUnflushedBatches() {
+        return state.getLogs().stream()
+                .filter(log -> log.getLogEndOffset() > log.getStoredLog().getEndOffset())
+                .count();
+    }
+
+    private void completeCheck(FreeSpace space, long startWalAddress, long checkpointAddress) {
+        usableBytes = space.usableBytes();
+        freeInodeCount = space.inodeCount();
+        inodesExhausted = freeInodeCount < computeInodeReserve(state.getLogCount())
+                && freeInodeCount < computeInodeReserve(countLogsWithUnflushedBatches());
         measuredWalAddress = startWalAddress;
         measuredCheckpointAddress = checkpointAddress;
         lastCheckMs = context.loop().getMonotonicMs();
@@ -116,12 +145,17 @@ public final class DiskSpaceMonitor {
         if (isDiskFull()) {
             context.loop().scheduleMs(context.settings().retryDelayMs(), this::startCheck);
         }
-        if (wasFull != isDiskFull()) {
+        if (reportedFull != isDiskFull()) {
+            reportedFull = !reportedFull;
             LOG.warn(
-                    "Writes are {}: usableBytes={}, reserveBytes={}",
-                    wasFull ? "accepted again" : "refused",
+                    "Writes are {}: usableBytes={}, reserveBytes={}, freeInodeCount={}, reserveInodeCount={}",
+                    reportedFull ? "refused" : "accepted again",
                     usableBytes,
-                    reserveBytes);
+                    reserveBytes,
+                    freeInodeCount,
+                    computeInodeReserve(state.getLogCount()));
         }
     }
+
+    private record FreeSpace(long usableBytes, long inodeCount) {}
 }
