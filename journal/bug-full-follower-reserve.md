@@ -15,8 +15,14 @@ cluster became healthy. Another independent tester (a model) found that it stopp
 the new epoch did not commit. With 500 MiB free and a backlog of 160 MB, 2 of 20 partitions were unreadable. Reads after a failover matter more
 than the reserve, so the attempt was reverted before a release.
 
-**Still open.** Not tried: granting credit down to an eighth of the reserve, smallest backlog first, and requesting a checkpoint when that space ends.
-Retention also runs only in a committed epoch, so it frees nothing in such a partition while the failed leader is down. No fix was attempted for that,
-because it would widen when records are deleted.
+**Fix.** It has three parts:
 
-**Test.** The expected failures of `DiskReserveTest` show both. `epochCommitsWithASmallBacklogOnAFollowerWithoutCatchUpSpace` covers the attempt's regression.
+- The reserve counts as exhausted once less than an eighth would remain after the next checkpoint. So credit ends while that checkpoint still fits.
+- A full follower reports its space above that, and the leader sends a backlog only while all the rest of it fits, by the log's mean record size. A hopeless
+  backlog thus takes nothing from consumer groups or from smaller backlogs. One of at most a read is exempt, which avoids the attempt's regression.
+- Retention runs once the epoch has started, below the stale high watermark, as DeleteRecords already did. The follower then installs a snapshot.
+
+`canCommit` was true between that snapshot and the checkpoint that frees the follower's disk, although a write failed. It now requires that no member is full.
+Several backlogs that each fit can still share the space until the largest stop; no space is reserved for one.
+
+**Test.** `DiskReserveTest`. `epochCommitsWithASmallBacklogOnAFollowerWithoutCatchUpSpace` covers the attempt's regression.

@@ -303,6 +303,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public long getBacklogSpaceBytes() {
+        return journal.getDiskSpace().getBacklogSpaceBytes();
+    }
+
+    @Override
     public long getUsableDiskBytes() {
         return journal.getDiskSpace().getUsableBytes();
     }
@@ -340,6 +345,9 @@ public final class WalLogStore implements LogStore {
             directoryMonitor.startCheck();
             segmentMonitor.startCheck();
             journal.getDiskSpace().requestCheck();
+            if (journal.getDiskSpace().isCheckpointUseful()) {
+                journal.getCheckpointer().requestCleanup();
+            }
         });
     }
 

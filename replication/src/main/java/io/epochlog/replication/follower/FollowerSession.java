@@ -211,6 +211,7 @@ final class FollowerSession {
         private boolean fetchDue;
         private boolean pollingDisk;
         private boolean sentDiskFull;
+        private boolean versionNegotiated;
         private long lastReceiveMs;
         private long lastSendMs;
 
@@ -229,6 +230,7 @@ final class FollowerSession {
             lastReceiveMs = context.clock().getActiveMs();
             lastContactMs = lastReceiveMs;
             closedByLeader = false;
+            versionNegotiated = true;
             clockExchange.handleContact();
             if (response.decodeMessage(bytes, connection.getProtocolVersion())) {
                 handleResponse();
@@ -371,6 +373,11 @@ final class FollowerSession {
             boolean creditGranted = grantCredit(!starts.isEmpty());
             if (fetchDue || creditGranted || !requesters.isEmpty() || !departures.isEmpty()) {
                 sentDiskFull = context.store().isDiskFull();
+                if (sentDiskFull && versionNegotiated && connection.getProtocolVersion() >= FeatureVersion.V4) {
+                    connection.sendMessage(
+                            FollowerMessage.CODEC,
+                            new FollowerMessage.BacklogSpace(context.store().getBacklogSpaceBytes()));
+                }
                 ClockReading reading = clockExchange.pollReading();
                 if (reading != null) {
                     connection.sendMessage(FollowerMessage.CODEC, new FollowerMessage.Clock(reading));

@@ -139,7 +139,8 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
                 && hasEnoughReplicas()
                 && hasDiskSpace()
                 && isr.listRequiredFollowers().stream()
-                        .allMatch(follower -> follower.healthy && follower.getSubscription() != null);
+                        .allMatch(follower ->
+                                follower.healthy && follower.getSubscription() != null && !follower.isDiskFull());
     }
 
     @Override

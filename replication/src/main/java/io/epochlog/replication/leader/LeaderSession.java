@@ -60,6 +60,10 @@ public final class LeaderSession {
     private final JoinGate joinGate;
     private boolean responseDue;
     private boolean followerDiskFull;
+
+    /** Negative until the first report. A follower before 0.4.0 sends none. */
+    private long backlogSpaceBytes = -1;
+
     private long lastContactMs;
     private long lastSendMs;
     private long lastAcknowledgementMs;
@@ -123,6 +127,15 @@ public final class LeaderSession {
 
     boolean isFollowerDiskFull() {
         return followerDiskFull;
+    }
+
+    /** Returns whether a follower with a full disk can take {@code sizeBytes}. Its credit alone limits backlogs of one read. */
+    boolean hasBacklogSpace(long sizeBytes) {
+        return connection.getProtocolVersion() < FeatureVersion.V4
+                || (backlogSpaceBytes >= 0
+                        && sizeBytes
+                                <= Math.max(
+                                        backlogSpaceBytes, context.settings().maxReadBytes()));
     }
 
     /** Returns whether commits can wait for this follower without being delayed. */
@@ -374,6 +387,8 @@ public final class LeaderSession {
                 session.handleFetch(fetch);
             } else if (session != null && message instanceof FollowerMessage.Clock(ClockReading reading)) {
                 session.clockExchange.handleReading(reading);
+            } else if (session != null && message instanceof FollowerMessage.BacklogSpace(long sizeBytes)) {
+                session.backlogSpaceBytes = sizeBytes;
             } else if (session != null && message instanceof FollowerMessage.Receiving) {
                 session.recordReceiving();
             } else if (session != null && message instanceof FollowerMessage.WarmingUp) {

@@ -133,7 +133,9 @@ public final class RetentionTask {
         List<Expiry> expiries = new ArrayList<>();
         leaders.forEach((leader, observedAges) -> {
             TopicConfig config = leader.getConfig();
-            if (leader.isEpochCommitted()
+            // A stale high watermark is a lower bound, and a full follower can need the expiry before the epoch can
+            // commit.
+            if (leader.getLog().getEndPosition().epoch() == leader.getEpoch()
                     && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
                 long offset = Math.max(
                         findDueOffset(

@@ -215,8 +215,7 @@ final class Subscription extends PrefetchBatch.Target {
             completeSend();
             return;
         }
-        if (isBlockedByFullDisk() && (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted())) {
-            // A full disk takes only the records that precede the start entry of an uncommitted epoch.
+        if (isBlockedByFullDisk() && !mayUseReserveForBacklog()) {
             session.getScheduler().enqueueRetry(this);
             return;
         }
@@ -256,6 +255,22 @@ final class Subscription extends PrefetchBatch.Target {
         if (!reachedLogEnd && !closed) {
             requestRecords();
         }
+    }
+
+    /**
+     * A full disk takes only the records that precede the start entry of an uncommitted epoch. A part of them would commit nothing, so
+     * they must all fit. As its space falls, the largest backlogs therefore stop first.
+     */
+    private boolean mayUseReserveForBacklog() {
+        if (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted()) {
+            return false;
+        }
+        long retainedCount = log.getLogEndOffset() - log.getLogStartOffset();
+        long epochStartOffset = log.getEpochHistory()
+                .findEpochEnd(leader.getEpoch() - 1, log.getLogEndOffset())
+                .offset();
+        double backlogShare = Math.min(1, (double) (epochStartOffset - cursorOffset) / retainedCount);
+        return session.hasBacklogSpace((long) (log.getSizeBytes() * backlogShare));
     }
 
     /** R3: history entries are replicated in log order, empty epochs included. Returns where the cursor's epoch ends. */

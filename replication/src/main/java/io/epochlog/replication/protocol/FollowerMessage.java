@@ -58,6 +58,11 @@ public sealed interface FollowerMessage {
     @Since(4)
     record WarmingUp() implements FollowerMessage {}
 
+    /** Precedes each fetch of a follower with a full disk. See {@link io.epochlog.storage.api.LogStore#getBacklogSpaceBytes}. */
+    @WireTag(403)
+    @Since(4)
+    record BacklogSpace(long sizeBytes) implements FollowerMessage {}
+
     /** The follower's durable compaction state, after each change of its own or the leader's. */
     @WireTag(402)
     @Since(4)

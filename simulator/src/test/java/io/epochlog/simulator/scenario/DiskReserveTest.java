@@ -17,8 +17,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Failovers and rebuilds that write into a full disk's reserve. */
 final class DiskReserveTest {
@@ -41,7 +39,6 @@ final class DiskReserveTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void deletionFreesTheDiskOfAFollowerThatWasFarBehindInAFailover() throws IOException {
         failOverWithFullFollower(600);
         scenario.startBrokers(A);
@@ -55,9 +52,8 @@ final class DiskReserveTest {
                 .isZero();
     }
 
-    /** Retention runs only in a committed epoch, which needs a second replica with the whole log. */
+    /** The epoch cannot commit before that, because it needs a second replica with the whole log. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void retentionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown() {
         Scenario.runSetUp(() -> {
             scenario = createScenario(Map.of("retention.ms", "30000"));
@@ -71,7 +67,6 @@ final class DiskReserveTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void deletionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown() throws IOException {
         failOverWithFullFollower(600);
 
@@ -84,7 +79,6 @@ final class DiskReserveTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void groupsCommitAfterAFailoverWithAFullFollowerThatIsFarBehind() throws IOException {
         scenario.connectClient(A).findCoordinatorId();
         scenario.runForMs(2_000);

@@ -48,6 +48,20 @@ final class InodeReserveTest {
                 .isZero();
     }
 
+    @Test
+    void takesNoBacklogWhoseSegmentsWouldUseUpTheInodes() {
+        disk.setFreeInodeCount(2 * PARTITION_COUNT);
+        scenario.runForMs(1_000);
+        writeToEveryPartition();
+
+        scenario.getNode(A).kill();
+        scenario.runForMs(10_000);
+
+        assertThat(disk.getFreeInodeCount()).isGreaterThan(PARTITION_COUNT);
+        assertThat(scenario.getNode(C).getMetrics().getCount("storage_failed_writes_total"))
+                .isZero();
+    }
+
     private void writeToEveryPartition() {
         KafkaTestClient client = scenario.connectClient(A);
         for (int index = 0; index < PARTITION_COUNT; index++) {

@@ -91,6 +91,9 @@ public interface LogStore {
     /** Returns whether so little of a full disk's reserve is left that consumer groups must not append either. */
     boolean isReserveExhausted();
 
+    /** Returns how much of a full disk's reserve the records that new epochs need may take, or -1 if it lacks the inodes for them. */
+    long getBacklogSpaceBytes();
+
     /** Returns how long the WAL write in progress has taken, or 0 if there is none. */
     long getWalStallMs();
 

@@ -2,8 +2,10 @@ package io.epochlog.storage.checkpoint;
 
 import io.epochlog.storage.cache.TailCache;
 import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreState;
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,7 @@ public final class DiskSpaceMonitor {
     private long usableBytes;
     private long freeInodeCount = Long.MAX_VALUE;
     private boolean inodesExhausted;
+    private boolean firstSegmentsFit;
     private boolean reportedFull;
     private long walAddress;
 
@@ -60,19 +63,35 @@ public final class DiskSpaceMonitor {
     }
 
     public boolean isReserveExhausted() {
-        return usableBytes < reserveBytes / EXHAUSTED_RESERVE_DIVISOR || inodesExhausted;
+        return (isDiskFull() && getSpareBytes() < reserveBytes / EXHAUSTED_RESERVE_DIVISOR) || inodesExhausted;
     }
 
-    /**
-     * Returns whether snapshot exports may write {@code sizeBytes} more. A checkpoint copies the WAL's batches before it frees
-     * anything, so those count as written.
-     */
+    /** Returns whether the reserve may only seem exhausted, because the WAL's frames are larger than their batches. */
+    public boolean isCheckpointUseful() {
+        return isReserveExhausted()
+                && usableBytes >= reserveBytes / EXHAUSTED_RESERVE_DIVISOR
+                && walAddress > cache.getCheckpointedAddress();
+    }
+
+    /** Returns whether snapshot exports may write {@code sizeBytes} more. */
     public boolean hasCatchUpSpace(long sizeBytes) {
+        return !isDiskFull() || getSpareBytes() - sizeBytes >= reserveBytes / CATCH_UP_RESERVE_DIVISOR;
+    }
+
+    /** See {@link io.epochlog.storage.api.LogStore#getBacklogSpaceBytes}. Consumer groups keep the space of one check interval. */
+    public long getBacklogSpaceBytes() {
+        return firstSegmentsFit
+                ? Math.max(
+                        0,
+                        getSpareBytes() - reserveBytes / EXHAUSTED_RESERVE_DIVISOR - reserveBytes / CHECKS_PER_RESERVE)
+                : -1;
+    }
+
+    /** A checkpoint copies the WAL's batches before it frees anything, so those count as written. */
+    private long getSpareBytes() {
         long unmeasuredBytes = walAddress - measuredWalAddress;
         long uncheckpointedBytes = walAddress - measuredCheckpointAddress;
-        return !isDiskFull()
-                || usableBytes - unmeasuredBytes - uncheckpointedBytes - sizeBytes
-                        >= reserveBytes / CATCH_UP_RESERVE_DIVISOR;
+        return usableBytes - unmeasuredBytes - uncheckpointedBytes;
     }
 
     public long getReserveBytes() {
@@ -127,17 +146,20 @@ public final class DiskSpaceMonitor {
         return BASE_INODE_COUNT + INODES_PER_LOG * logCount;
     }
 
-    private long countLogsWithUnflushedBatches() {
-        return state.getLogs().stream()
-                .filter(log -> log.getLogEndOffset() > log.getStoredLog().getEndOffset())
-                .count();
+    /** Visits the logs only if the inodes do not suffice for all. */
+    private boolean hasInodesFor(Predicate<LogState> condition) {
+        return freeInodeCount >= computeInodeReserve(state.getLogCount())
+                || freeInodeCount
+                        >= computeInodeReserve(
+                                state.getLogs().stream().filter(condition).count());
     }
 
     private void completeCheck(FreeSpace space, long startWalAddress, long checkpointAddress) {
         usableBytes = space.usableBytes();
         freeInodeCount = space.inodeCount();
-        inodesExhausted = freeInodeCount < computeInodeReserve(state.getLogCount())
-                && freeInodeCount < computeInodeReserve(countLogsWithUnflushedBatches());
+        inodesExhausted =
+                !hasInodesFor(log -> log.getLogEndOffset() > log.getStoredLog().getEndOffset());
+        firstSegmentsFit = hasInodesFor(log -> log.getStoredLog().segments().isEmpty());
         measuredWalAddress = startWalAddress;
         measuredCheckpointAddress = checkpointAddress;
         lastCheckMs = context.loop().getMonotonicMs();
