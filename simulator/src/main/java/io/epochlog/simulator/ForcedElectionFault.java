@@ -15,6 +15,7 @@ import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.Simulation;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -131,7 +132,10 @@ final class ForcedElectionFault {
                 broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
         PartitionState state = cluster.getImage().findPartition(partitionId);
         if (leader != null && state != null && leader.getEpoch() < state.lastForcedEpoch()) {
-            checkCommitsEndAt(leader, leader.getLog().getLogEndOffset(), () -> cluster.findBroker(brokerId) == broker);
+            checkCommitsEndAt(
+                    leader,
+                    leader.getLog().getLogEndOffset(),
+                    () -> Objects.equals(cluster.findBroker(brokerId), broker));
         }
     }
 
