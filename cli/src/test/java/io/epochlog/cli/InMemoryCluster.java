@@ -35,6 +35,7 @@ public final class InMemoryCluster implements OperatorTransport {
     public final Set<Integer> unreachableBrokerIds = new HashSet<>();
     public List<Integer> diskFullBrokerIds = List.of();
     public List<Integer> declaredLostBrokerIds = List.of();
+    public List<Integer> movedBrokerIds = List.of();
     public OffsetGaps gaps = OffsetGaps.NONE;
     public boolean writable = true;
     final Set<Integer> staleBrokerIds = new HashSet<>();
@@ -106,7 +107,7 @@ public final class InMemoryCluster implements OperatorTransport {
                         42)));
             case OperatorRequest.DescribeControllers _ ->
                 new OperatorResponse.Controllers(
-                        100, List.of(100), List.of(), diskFullBrokerIds, false, declaredLostBrokerIds);
+                        100, List.of(100), List.of(), diskFullBrokerIds, false, declaredLostBrokerIds, movedBrokerIds);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));

@@ -559,7 +559,8 @@ final class ActiveController {
                         .map(broker -> broker.identity().brokerId())
                         .filter(brokerId ->
                                 batch.getState().getEvidence(brokerId).declaredLost())
-                        .toList());
+                        .toList(),
+                ExitEvidence.listAwaitedMovedIds(batch.getState()));
     }
 
     private ReplicaPlacer createPlacer(ControllerState state) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param activeId null if no controller is active; the lists are then empty
  * @param diskFullBrokerIds from the heartbeats of the brokers; printed as a part of their health
  * @param declaredLostBrokerIds the brokers that no election waits for; empty below feature version 4
+ * @param movedBrokerIds the brokers whose earlier processes on other hosts keep partitions from electing a leader
  * @param error why {@code activeId} is null
  */
 public record ControllerHealth(
@@ -23,6 +24,7 @@ public record ControllerHealth(
         List<Integer> failedIds,
         @JsonIgnore List<Integer> diskFullBrokerIds,
         @JsonIgnore List<Integer> declaredLostBrokerIds,
+        List<Integer> movedBrokerIds,
         @Nullable String error) {
     /** Longer than a controller failover. */
     private static final int MAX_TIMEOUT_MS = 3_000;
@@ -38,6 +40,7 @@ public record ControllerHealth(
                     quorum.failedIds(),
                     quorum.diskFullBrokerIds(),
                     quorum.declaredLostBrokerIds(),
+                    quorum.movedBrokerIds(),
                     null);
         } catch (CommandException e) {
             return createUnknown(e.getMessage());
@@ -45,7 +48,7 @@ public record ControllerHealth(
     }
 
     public static ControllerHealth createUnknown(@Nullable String error) {
-        return new ControllerHealth(null, List.of(), List.of(), List.of(), List.of(), error);
+        return new ControllerHealth(null, List.of(), List.of(), List.of(), List.of(), List.of(), error);
     }
 
     public boolean hasFailure() {

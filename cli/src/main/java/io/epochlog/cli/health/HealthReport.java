@@ -37,7 +37,7 @@ public record HealthReport(
         return new HealthReport(cluster, List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
     }
 
-    /** Adds the command that ends the wait for each awaited broker. {@code connectionArguments} are as a shell reads them. */
+    /** Adds the commands that end the waits of elections. {@code connectionArguments} are as a shell reads them. */
     public String formatWithCommands(String connectionArguments) {
         StringBuilder text = new StringBuilder(formatSummary());
         if (!awaitedBrokers.isEmpty()) {
@@ -45,6 +45,15 @@ public record HealthReport(
         }
         for (int brokerId : awaitedBrokers) {
             text.append("\n  epochlog broker declare-lost " + brokerId + " --accept-data-loss " + connectionArguments);
+        }
+        if (!controllers.movedBrokerIds().isEmpty()) {
+            text.append(
+                            "\nElections wait, because brokers have restarted on other hosts. Once their earlier processes are stopped, run:")
+                    .append("\n  epochlog broker declare-stopped ");
+            controllers
+                    .movedBrokerIds()
+                    .forEach(brokerId -> text.append(brokerId).append(' '));
+            text.append(connectionArguments);
         }
         return text.toString();
     }

@@ -44,6 +44,14 @@ class HealthQueryTest {
         assertThatThrownBy(view::fetchSlowBrokerIds).hasMessageContaining("no answer");
     }
 
+    @Test
+    void printsTheDeclarationForBrokersThatHaveMoved() {
+        cluster.movedBrokerIds = List.of(2, 3);
+
+        assertThat(fetchReportWithoutFirstBroker().formatWithCommands("--bootstrap-server host:2"))
+                .endsWith("epochlog broker declare-stopped 2 3 --bootstrap-server host:2");
+    }
+
     private HealthReport fetchReportWithoutFirstBroker() {
         ClusterView view = ClusterView.connect(
                 (broker, request) -> failFirstBroker(cluster.sendRequest(broker, request)),

@@ -106,6 +106,17 @@ public final class ExitEvidence {
         return movedIds.size() >= (isrUnknown ? 2 : partition.isr().size()) ? movedIds : List.of();
     }
 
+    /** Returns the union of {@link #listMovedMemberIds} over the partitions without a leader. */
+    public static List<Integer> listAwaitedMovedIds(ControllerState state) {
+        return state.getPartitionIndex().leaderless().stream()
+                .map(state.getImage()::findPartition)
+                .filter(Objects::nonNull)
+                .flatMap(partition -> listMovedMemberIds(state, partition).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** The operator's statement that no incarnation before {@code successor} runs. */
     public void declareStopped(WriteBatch batch, BrokerIncarnation successor) {
         BrokerIncarnation latest = RequestException.requireBroker(batch.getImage(), successor.brokerId())

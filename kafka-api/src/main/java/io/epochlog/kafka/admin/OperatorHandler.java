@@ -153,7 +153,8 @@ public final class OperatorHandler implements RequestDecoder {
                         status.failedControllerIds(),
                         status.diskFullBrokerIds(),
                         status.balancingLoad(),
-                        status.declaredLostBrokerIds())
+                        status.declaredLostBrokerIds(),
+                        status.movedBrokerIds())
                 : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 

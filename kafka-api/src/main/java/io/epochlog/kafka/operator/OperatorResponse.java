@@ -60,7 +60,8 @@ public sealed interface OperatorResponse {
             List<Integer> failedIds,
             List<Integer> diskFullBrokerIds,
             @Since(4) boolean balancingLoad,
-            @Since(4) List<Integer> declaredLostBrokerIds)
+            @Since(4) List<Integer> declaredLostBrokerIds,
+            @Since(4) List<Integer> movedBrokerIds)
             implements OperatorResponse {}
 
     /** The checksum of the batches up to {@code endOffset}, headers included. */

@@ -49,7 +49,8 @@ public sealed interface ControllerReply {
             int recoveryCount,
             List<RecoveryStatus> recoveries,
             @Since(4) boolean balancingLoad,
-            @Since(4) List<Integer> declaredLostBrokerIds)
+            @Since(4) List<Integer> declaredLostBrokerIds,
+            @Since(4) List<Integer> movedBrokerIds)
             implements ControllerReply {}
 
     /**

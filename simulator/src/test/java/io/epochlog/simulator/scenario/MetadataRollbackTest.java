@@ -171,6 +171,9 @@ final class MetadataRollbackTest {
         startNodes(scenario.cluster.listNodeIds());
         assertThat(scenario.getLeaderId()).isEqualTo(-1);
 
+        assertThat(scenario.callController(A, new ControllerRequest.DescribeControllers()))
+                .hasFieldOrPropertyWithValue("movedBrokerIds", List.of(A, B, C));
+
         scenario.declareStopped(A);
         scenario.recoverBrokers();
         assertThat(scenario.getHighWatermark(scenario.getLeaderId())).isEqualTo(3);
