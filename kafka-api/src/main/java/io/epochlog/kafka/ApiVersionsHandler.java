@@ -37,7 +37,7 @@ final class ApiVersionsHandler implements RequestDecoder {
         }
         ApiVersionsRequestData request = new ApiVersionsRequestData(new ByteBufferAccessor(body), version);
         return exchange -> {
-            exchange.getSession().getLibrary().setClientSoftwareName(request.clientSoftwareName());
+            exchange.getSession().setClientSoftware(request.clientSoftwareName(), request.clientSoftwareVersion());
             exchange.sendResponse(
                     addFeatures(createResponse(isMisrouted(request) ? Errors.REBOOTSTRAP_REQUIRED : Errors.NONE)));
         };

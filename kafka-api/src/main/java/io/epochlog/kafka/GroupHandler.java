@@ -2,7 +2,8 @@ package io.epochlog.kafka;
 
 import io.epochlog.groups.api.GroupService;
 import io.epochlog.kafka.audit.AuditedDecoder;
-import io.epochlog.kafka.client.ClientLibrary;
+import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AuthorizedOperations;
@@ -83,10 +84,10 @@ final class GroupHandler implements RequestDecoder {
      * version 0, reports an error only from the last response. Both therefore wait for a complete one until their own timeout.
      */
     private static boolean isIgnoredError(Exchange exchange, ApiMessage response) {
-        ClientLibrary library = exchange.getSession().getLibrary();
+        ClientProfile profile = exchange.getSession().getProfile();
         return response instanceof ListGroupsResponseData listing
                 && Errors.forCode(listing.errorCode()).exception() instanceof RetriableException
-                && (library.isSaramaClient() || (library.isLibrdkafkaClient() && exchange.getVersion() == 0));
+                && (profile.hasBehavior(ClientBehavior.IGNORES_LISTING_ERRORS) || (exchange.getVersion() == 0 && !profile.hasBehavior(ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0)));
     }
 
     /**
@@ -94,7 +95,7 @@ final class GroupHandler implements RequestDecoder {
      * 0.4.0 can refuse that as the epoch of a deleted topic.
      */
     static void clearDefaultEpochs(Session session, ApiMessage request) {
-        if (!session.getLibrary().isSaramaClient()) {
+        if (!session.getProfile().hasBehavior(ClientBehavior.COMMITS_EPOCH_ZERO_BY_DEFAULT)) {
             return;
         }
         if (request instanceof OffsetCommitRequestData commit) {
@@ -140,7 +141,7 @@ final class GroupHandler implements RequestDecoder {
     private static void sendListing(Exchange exchange, ListGroupsResponseData listing) {
         exchange.sendResponse(listing);
         if (listing.errorCode() == Errors.NOT_COORDINATOR.code()
-                && exchange.getSession().getLibrary().isLibrdkafkaClient()) {
+                && exchange.getSession().getProfile().hasBehavior(ClientBehavior.LISTS_CONCURRENTLY)) {
             // Its list of brokers can lack a coordinator. It requests Metadata on each new connection.
             exchange.getSession().closeAfterRequests();
         }
@@ -149,10 +150,10 @@ final class GroupHandler implements RequestDecoder {
     private void sendResponse(Exchange exchange, ApiMessage request, ApiMessage response) {
         Session session = exchange.getSession();
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
-            if (session.getLibrary().isLibrdkafkaClient()
+            if (!session.getProfile().hasBehavior(ClientBehavior.FOLLOWS_COORDINATOR)
                     && CommittedEpochCheck.namesPartitions(fetch)
                     && reportsOtherCoordinator(offsets)) {
-                // Its consumer repeats the request after a disconnect. After the error it would never read those
+                // librdkafka's consumer repeats the request after a disconnect. After the error it would never read those
                 // partitions.
                 session.closeConnection();
             }

@@ -13,6 +13,7 @@ import io.epochlog.kafka.admin.OperatorHandler;
 import io.epochlog.kafka.admin.QuotaHandler;
 import io.epochlog.kafka.admin.ReassignmentHandler;
 import io.epochlog.kafka.admin.TopicAdminHandler;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.RefreshLimiter;
 import io.epochlog.kafka.common.ImageRefresher;
 import io.epochlog.kafka.common.LeaderResolver;
@@ -204,7 +205,7 @@ public final class KafkaApi {
     }
 
     private void limitRefreshes(Exchange validation) {
-        if (validation.getSession().getLibrary().isLibrdkafkaClient()) {
+        if (!validation.getSession().getProfile().hasBehavior(ClientBehavior.COALESCES_METADATA_REQUESTS)) {
             RefreshLimiter limiter = validation.getSession().getConsumerState().getRefreshLimiter();
             validation.addResponseEditor(response -> limiter.limitErrors(
                     (OffsetForLeaderEpochResponseData) response,

@@ -1,6 +1,7 @@
 package io.epochlog.kafka;
 
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
@@ -41,7 +42,7 @@ final class OffsetCommitStalls {
 
     void recordRequest(Session session, ApiMessage request) {
         if (request instanceof AddOffsetsToTxnRequestData
-                && session.getLibrary().isLibrdkafkaClient()) {
+                && !session.getProfile().hasBehavior(ClientBehavior.TOLERATES_OMITTED_BROKERS)) {
             cancelTimer(session);
             startTimer(session);
         } else if (request instanceof EndTxnRequestData) {

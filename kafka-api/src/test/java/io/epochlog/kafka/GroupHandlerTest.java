@@ -99,6 +99,7 @@ class GroupHandlerTest {
         "librdkafka, 9, COORDINATOR_NOT_AVAILABLE, true, true",
         "librdkafka, 9, COORDINATOR_LOAD_IN_PROGRESS, true, false",
         "librdkafka, 9, NONE, true, false",
+        "karafka, 9, NOT_COORDINATOR, true, true",
         "librdkafka, 9, NOT_COORDINATOR, false, false",
         "apache-kafka-java, 9, NOT_COORDINATOR, true, false"
     })

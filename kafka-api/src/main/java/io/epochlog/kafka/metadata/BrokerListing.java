@@ -1,5 +1,6 @@
 package io.epochlog.kafka.metadata;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
 import io.epochlog.metadata.BrokerState;
@@ -40,7 +41,7 @@ final class BrokerListing {
      */
     List<BrokerState> listBrokers(MetadataImage image, Session session) {
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
-        boolean keepsFailed = session.getLibrary().isLibrdkafkaClient()
+        boolean keepsFailed = !session.getProfile().hasBehavior(ClientBehavior.TOLERATES_OMITTED_BROKERS)
                 && (session.getConsumerState().getFetchState() != null
                         || session.getMetadataRequestState().isTransactional());
         List<BrokerState> brokers = image.getBrokers().stream()
@@ -81,7 +82,7 @@ final class BrokerListing {
     private void disconnectUninformedClients(MetadataImage image) {
         long liveCount = image.getBrokers().stream().filter(BrokerState::live).count();
         for (Session session : sessions.listSessions()) {
-            if (session.getLibrary().isJavaClient()
+            if (session.getProfile().hasBehavior(ClientBehavior.ABANDONS_BOOTSTRAP_SERVERS)
                     && session.getMetadataRequestState().getListedBrokerCount() <= liveCount / 2) {
                 session.closeAfterRequests();
             }

@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;
@@ -210,7 +211,7 @@ public final class MetadataHandler {
      */
     private int chooseAdminBroker(MetadataImage image, Session session) {
         BrokerState self = image.findBroker(context.runtime().nodeId());
-        if (self != null && self.live() && session.getLibrary().isJavaClient()) {
+        if (self != null && self.live() && session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)) {
             return self.identity().brokerId();
         }
         return image.getBrokers().stream()

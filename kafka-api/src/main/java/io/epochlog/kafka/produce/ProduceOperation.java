@@ -9,6 +9,7 @@ import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.session.BrokerContext;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.PartitionId;
@@ -245,7 +246,7 @@ final class ProduceOperation implements ResponseFrame {
 
         @Override
         public TimestampEvidence getTimestampEvidence() {
-            return exchange.getSession().getLibrary().getRetryTimestamps().getEvidence();
+            return exchange.getSession().getProfile().getTimestampEvidence();
         }
 
         @Override
@@ -296,7 +297,7 @@ final class ProduceOperation implements ResponseFrame {
                     new RetryOrder.Attempt(
                             arrivalIndex, new ProducerBatch(producerEpoch, firstSequence, recordCount, -1)),
                     retriable,
-                    exchange.getSession().getLibrary().isLibrdkafkaClient());
+                    exchange.getSession().getProfile().hasBehavior(ClientBehavior.RETRIES_EVERY_BATCH));
             return followsRetry && !retriable ? AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND : status;
         }
 

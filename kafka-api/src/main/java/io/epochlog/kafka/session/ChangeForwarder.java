@@ -1,5 +1,6 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.metadata.control.ControllerError;
@@ -68,8 +69,7 @@ public final class ChangeForwarder {
      * repeat none. Such a request is executed if the connection stays open. Java repeats it, and librdkafka uses one connection.
      */
     private boolean canAwaitDisconnect(List<Change> changes) {
-        return !session.getLibrary().isJavaClient()
-                && !session.getLibrary().isLibrdkafkaClient()
+        return session.getProfile().hasBehavior(ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS)
                 && !overridesSameClient
                 && changes.stream()
                         .map(Change::request)
@@ -85,7 +85,7 @@ public final class ChangeForwarder {
      * ignores a refusal, and disconnects after a timeout. Other clients send it to the broker that Metadata names.
      */
     private boolean mayBeAiokafkaDeletion() {
-        return !session.getLibrary().isLibraryIdentified() && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
+        return session.getProfile().hasBehavior(ClientBehavior.IGNORES_REFUSED_DELETION) && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
@@ -146,17 +146,14 @@ public final class ChangeForwarder {
 
     private void completeChange(Change change, ControllerReply reply) {
         conflicting |= isConflict(reply);
-        // The Java client repeats every request after a disconnect, but only some after an error.
-        if (conflicting && session.getLibrary().isJavaClient()) {
+        if (conflicting && session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)) {
             session.closeConnection();
         }
         change.callback().accept(reply);
         if (!exchange.isCompleted()) {
             return;
         }
-        // The admin client of kafka-python is synchronous. After a close it discards the response, and does not
-        // reconnect.
-        if (session.getLibrary().isKafkaPython()) {
+        if (session.getProfile().hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)) {
             session.getChangeOrigin().renewImageIndex();
         } else if (conflicting) {
             session.closeConnection();

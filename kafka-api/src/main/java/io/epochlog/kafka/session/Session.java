@@ -1,6 +1,6 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.kafka.client.ClientLibrary;
+import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.client.MetadataRequestState;
 import io.epochlog.kafka.codec.RequestHeaderReader;
@@ -91,7 +91,8 @@ public final class Session implements ClientSession {
 
     private boolean floodPaused;
     private long connectionId;
-    private final ClientLibrary library = new ClientLibrary();
+    private ClientProfile.Software software = ClientProfile.UNNAMED_SOFTWARE;
+    private ClientProfile profile = ClientProfile.UNKNOWN;
     private long unansweredBytes;
     private long unsentBytes;
     private long previousResponseBytes;
@@ -303,8 +304,16 @@ public final class Session implements ClientSession {
         return consumerState;
     }
 
-    public ClientLibrary getLibrary() {
-        return library;
+    public ClientProfile getProfile() {
+        return profile;
+    }
+
+    /** Takes the fields of an ApiVersions request, which are empty below version 3. */
+    public void setClientSoftware(String name, String version) {
+        if (!name.isEmpty()) {
+            software = new ClientProfile.Software(name, version);
+            profile = ClientProfile.resolveProfile(software, clientId);
+        }
     }
 
     public boolean isClosed() {
@@ -395,7 +404,7 @@ public final class Session implements ClientSession {
         if (!registered) {
             registered = true;
             clientId = exchange.getClientId();
-            library.setClientId(clientId);
+            profile = ClientProfile.resolveProfile(software, clientId);
             registry.addSession(this);
         }
         if (oldestExchange == null) {

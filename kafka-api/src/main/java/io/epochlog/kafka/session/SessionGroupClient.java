@@ -1,6 +1,7 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.groups.api.GroupClient;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.runtime.EventLoop;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,7 +33,7 @@ public final class SessionGroupClient implements GroupClient {
 
     @Override
     public void confirmRequest(Consumer<Boolean> callback) {
-        if (session.getLibrary().isJavaClient()) {
+        if (session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)) {
             reconnectRequired = true;
             callback.accept(false);
             return;
@@ -53,18 +54,17 @@ public final class SessionGroupClient implements GroupClient {
 
     @Override
     public boolean listsConcurrently() {
-        return session.getLibrary().isLibrdkafkaClient();
+        return session.getProfile().hasBehavior(ClientBehavior.LISTS_CONCURRENTLY);
     }
 
     @Override
     public boolean mergesListings() {
-        return acceptsClusterListing() || session.getLibrary().isSaramaClient();
+        return session.getProfile().hasBehavior(ClientBehavior.MERGES_LISTINGS);
     }
 
-    /** Lag exporters that use sarama describe each group at the broker that listed it. */
     @Override
     public boolean acceptsClusterListing() {
-        return session.getLibrary().isJavaClient() || session.getLibrary().isKafkaPythonBelowVersion3();
+        return session.getProfile().hasBehavior(ClientBehavior.ACCEPTS_CLUSTER_LISTING);
     }
 
     /** Call when a request arrives while no other is unanswered. */

@@ -1,9 +1,10 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.runtime.EventLoop;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -14,9 +15,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class VersionProbeFilter {
     private static final Set<ApiKeys> PROBED_APIS =
             EnumSet.of(ApiKeys.LIST_GROUPS, ApiKeys.FIND_COORDINATOR, ApiKeys.METADATA);
-
-    /** The default IDs of related clients that do not probe, and send these versions as ordinary requests. */
-    private static final Pattern EXEMPT_CLIENT_IDS = Pattern.compile("aiokafka-|kafka-python-(1\\.|2\\.0\\.)");
 
     /** For this long after an outage, such a request counts as a probe also with an application's own client ID. */
     private static final long PROBE_WINDOW_MS = 3_000;
@@ -50,11 +48,12 @@ final class VersionProbeFilter {
     }
 
     boolean isProbe(Exchange firstExchange) {
-        String clientId = String.valueOf(firstExchange.getClientId());
         recordProgress();
-        return firstExchange.getVersion() == 0
-                && PROBED_APIS.stream().anyMatch(firstExchange::hasApiKey)
-                && !EXEMPT_CLIENT_IDS.matcher(clientId).lookingAt()
-                && (progressMs < windowEndMs || clientId.startsWith("kafka-python"));
+        if (firstExchange.getVersion() != 0 || PROBED_APIS.stream().noneMatch(firstExchange::hasApiKey)) {
+            return false;
+        }
+        ClientProfile profile = ClientProfile.resolveProfile(ClientProfile.UNNAMED_SOFTWARE, firstExchange.getClientId());
+        return !profile.hasBehavior(ClientBehavior.NEVER_PROBES_VERSIONS)
+                && (progressMs < windowEndMs || profile.hasBehavior(ClientBehavior.PROBES_VERSIONS));
     }
 }

@@ -425,7 +425,7 @@ final class DelayedAdminRequestTest {
         RecordingConnection connection = new RecordingConnection();
         Session delayedSession =
                 (Session) scenario.getBroker(coordinatorId).node().openSession(connection);
-        delayedSession.getLibrary().setClientSoftwareName(softwareName);
+        delayedSession.setClientSoftware(softwareName, "1");
         KafkaTestClient client = scenario.connectClient(coordinatorId);
         Invariants.checkState(client.commitGroupOffset(0).equals("committed"), "the commit failed");
 
@@ -434,7 +434,7 @@ final class DelayedAdminRequestTest {
         scenario.runForMs(4_000);
 
         Invariants.checkState(
-                connection.closed == delayedSession.getLibrary().isJavaClient(), "only a Java client must reconnect");
+                connection.closed == softwareName.equals("apache-kafka-java"), "only a Java client must reconnect");
         return client.fetchGroupOffset();
     }
 
@@ -444,7 +444,7 @@ final class DelayedAdminRequestTest {
         Session olderSession = (Session) scenario.getBroker(A).node().openSession(new RecordingConnection());
         ClientSession newerSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
         if (softwareName != null) {
-            olderSession.getLibrary().setClientSoftwareName(softwareName);
+            olderSession.setClientSoftware(softwareName, "1");
         }
         ApiMessage deletion = new DeleteTopicsRequestData()
                 .setTopicNames(List.of(Scenario.TOPIC_NAME))

@@ -1,0 +1,46 @@
+package io.epochlog.kafka.client;
+
+/**
+ * What a client is known to do. A client without a behavior gets the safe treatment: a harmless guard applies unless a behavior
+ * makes it unnecessary, and whatever relies on the client requires one. {@link ClientProfile} assigns them.
+ */
+public enum ClientBehavior {
+    /** Repeats every unanswered request after a disconnect, but only some after an error. */
+    REPEATS_AFTER_DISCONNECT,
+    /** Never returns to its bootstrap servers in some versions, so it needs a sufficient list of brokers. */
+    ABANDONS_BOOTSTRAP_SERVERS,
+    /** Retries every batch that fails with a retriable error. */
+    RETRIES_EVERY_BATCH,
+    /** Reuses sequences, and keeps the timestamps of every retry. docs/producers.md has the rules. */
+    KEEPS_TIMESTAMPS,
+    /** Like {@link #KEEPS_TIMESTAMPS}, by a client ID, which any application can choose. */
+    PRESUMABLY_KEEPS_TIMESTAMPS,
+    /** Takes no leader epochs from records, and commits epoch 0 unless the application sets one. */
+    COMMITS_EPOCH_ZERO_BY_DEFAULT,
+    /** Looks up the coordinator after NOT_COORDINATOR, and repeats its OffsetFetch there. */
+    FOLLOWS_COORDINATOR,
+    /** Does not request Metadata for each leadership error of OffsetForLeaderEpoch. */
+    COALESCES_METADATA_REQUESTS,
+    /** Continues if Metadata omits a broker at which it validates a position or commits a transaction's offsets. */
+    TOLERATES_OMITTED_BROKERS,
+    /** Sends administrative changes over any of its connections, so that its own changes conflict, and repeats none. */
+    SPREADS_CHANGES_OVER_CONNECTIONS,
+    /** Sends DeleteTopics version 3 to a random broker, ignores a refusal, and disconnects after a timeout. */
+    IGNORES_REFUSED_DELETION,
+    /** Sends one administrative request at a time. After a disconnect it discards the response, and does not reconnect. */
+    SENDS_CHANGES_SYNCHRONOUSLY,
+    /** Reports a group once if several brokers list it. */
+    MERGES_LISTINGS,
+    /** Its applications do not take the broker that lists a group for its coordinator. Requires {@link #MERGES_LISTINGS}. */
+    ACCEPTS_CLUSTER_LISTING,
+    /** Sends ListGroups to all brokers at once, and requests Metadata on each new connection. */
+    LISTS_CONCURRENTLY,
+    /** Can take a ListGroups response with an error for an empty one. */
+    IGNORES_LISTING_ERRORS,
+    /** Does not overwrite the error of a ListGroups response of version 0 with the result of another broker's. */
+    KEEPS_ERRORS_OF_LISTING_VERSION_0,
+    /** Can open a connection with a version probe; see {@code VersionProbeFilter}. */
+    PROBES_VERSIONS,
+    /** Sends the requests of a version probe only as ordinary requests. Overrides {@link #PROBES_VERSIONS}. */
+    NEVER_PROBES_VERSIONS
+}

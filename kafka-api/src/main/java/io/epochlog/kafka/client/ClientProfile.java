@@ -1,0 +1,120 @@
+package io.epochlog.kafka.client;
+
+import static io.epochlog.kafka.client.ClientBehavior.ABANDONS_BOOTSTRAP_SERVERS;
+import static io.epochlog.kafka.client.ClientBehavior.ACCEPTS_CLUSTER_LISTING;
+import static io.epochlog.kafka.client.ClientBehavior.COALESCES_METADATA_REQUESTS;
+import static io.epochlog.kafka.client.ClientBehavior.COMMITS_EPOCH_ZERO_BY_DEFAULT;
+import static io.epochlog.kafka.client.ClientBehavior.FOLLOWS_COORDINATOR;
+import static io.epochlog.kafka.client.ClientBehavior.IGNORES_LISTING_ERRORS;
+import static io.epochlog.kafka.client.ClientBehavior.IGNORES_REFUSED_DELETION;
+import static io.epochlog.kafka.client.ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0;
+import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
+import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
+import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
+import static io.epochlog.kafka.client.ClientBehavior.NEVER_PROBES_VERSIONS;
+import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMPS;
+import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
+import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
+import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
+import static io.epochlog.kafka.client.ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY;
+import static io.epochlog.kafka.client.ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS;
+import static io.epochlog.kafka.client.ClientBehavior.TOLERATES_OMITTED_BROKERS;
+
+import io.epochlog.storage.producer.TimestampEvidence;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The behaviors of one connection's client: those of each rule that matches it. No other class names a library. Immutable. */
+public final class ClientProfile {
+    /** The software of a connection on which ApiVersions has named none. */
+    public static final Software UNNAMED_SOFTWARE = new Software("", "");
+
+    private static final List<Rule> RULES = List.of(
+            // Bindings of librdkafka set their own name. Some, such as Karafka, mention it in their version.
+            new Rule(
+                    matchName(".*rdkafka.*|confluent-kafka.*")
+                            .or(client -> client.software().version().contains("rdkafka")),
+                    RETRIES_EVERY_BATCH,
+                    LISTS_CONCURRENTLY),
+            // These need none of librdkafka's guards. It always sends a name, and any other name can be a binding's.
+            new Rule(
+                    matchName("|apache-kafka-java|sarama|kafka-python|platformatic-kafka"),
+                    FOLLOWS_COORDINATOR,
+                    COALESCES_METADATA_REQUESTS,
+                    TOLERATES_OMITTED_BROKERS,
+                    KEEPS_ERRORS_OF_LISTING_VERSION_0),
+            new Rule(
+                    matchName("apache-kafka-java"),
+                    REPEATS_AFTER_DISCONNECT,
+                    ABANDONS_BOOTSTRAP_SERVERS,
+                    MERGES_LISTINGS,
+                    ACCEPTS_CLUSTER_LISTING),
+            // Lag exporters that use sarama describe each group at the broker that listed it.
+            new Rule(
+                    matchName("sarama").or(matchClientId("sarama")),
+                    COMMITS_EPOCH_ZERO_BY_DEFAULT,
+                    MERGES_LISTINGS,
+                    IGNORES_LISTING_ERRORS),
+            // aiokafka sends no name, sarama only in some versions, and kafka-python 2 only on its first connection.
+            new Rule(matchName("|sarama|kafka-python"), SPREADS_CHANGES_OVER_CONNECTIONS),
+            new Rule(matchName("").and(matchClientId("sarama|kafka-python.*").negate()), IGNORES_REFUSED_DELETION),
+            new Rule(matchName("kafka-python|platformatic-kafka"), KEEPS_TIMESTAMPS),
+            new Rule(matchClientId("kafka-python-producer-\\d+"), PRESUMABLY_KEEPS_TIMESTAMPS),
+            new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),
+            new Rule(matchClientId("kafka-python-[12]\\..*"), MERGES_LISTINGS, ACCEPTS_CLUSTER_LISTING),
+            new Rule(matchClientId("(aiokafka-|kafka-python-(1|2\\.0)\\.).*"), NEVER_PROBES_VERSIONS));
+
+    /** The profile of a connection before its first request. */
+    public static final ClientProfile UNKNOWN = new ClientProfile(EnumSet.noneOf(ClientBehavior.class));
+
+    private final Set<ClientBehavior> behaviors;
+
+    /** The fields of ApiVersions. */
+    public record Software(String name, String version) {}
+
+    private record Client(Software software, String clientId) {}
+
+    private record Rule(Predicate<Client> condition, List<ClientBehavior> behaviors) {
+        Rule(Predicate<Client> condition, ClientBehavior... behaviors) {
+            this(condition, List.of(behaviors));
+        }
+    }
+
+    private ClientProfile(Set<ClientBehavior> behaviors) {
+        this.behaviors = behaviors;
+    }
+
+    public static ClientProfile resolveProfile(Software software, @Nullable String clientId) {
+        Client client = new Client(software, String.valueOf(clientId));
+        Set<ClientBehavior> behaviors = EnumSet.noneOf(ClientBehavior.class);
+        RULES.stream()
+                .filter(rule -> rule.condition().test(client))
+                .forEach(rule -> behaviors.addAll(rule.behaviors()));
+        return new ClientProfile(behaviors);
+    }
+
+    public boolean hasBehavior(ClientBehavior behavior) {
+        return behaviors.contains(behavior);
+    }
+
+    public TimestampEvidence getTimestampEvidence() {
+        if (hasBehavior(KEEPS_TIMESTAMPS)) {
+            return TimestampEvidence.DECLARED;
+        }
+        return hasBehavior(PRESUMABLY_KEEPS_TIMESTAMPS) ? TimestampEvidence.PRESUMED : TimestampEvidence.NONE;
+    }
+
+    private static Predicate<Client> matchName(String regex) {
+        Predicate<String> matcher = Pattern.compile(regex).asMatchPredicate();
+        return client -> matcher.test(client.software().name());
+    }
+
+    private static Predicate<Client> matchClientId(String regex) {
+        Predicate<String> matcher = Pattern.compile(regex).asMatchPredicate();
+        return client -> matcher.test(client.clientId());
+    }
+}

@@ -1,0 +1,56 @@
+package io.epochlog.kafka.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.storage.producer.TimestampEvidence;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The table of {@link ClientProfile}. */
+final class ClientProfileTest {
+    /** An application chooses the client ID, so even the default one of kafka-python is no proof. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', kafka-python-producer-12, PRESUMED",
+        "'', kafka-python-bridge, NONE",
+        "'', kafka-python-producer-1-js, NONE",
+        "kafka-python, billing, DECLARED"
+    })
+    void presumesTimestampsOnlyFromDefaultClientId(String softwareName, String clientId, TimestampEvidence expected) {
+        assertThat(ClientProfile.resolveProfile(new ClientProfile.Software(softwareName, ""), clientId)
+                        .getTimestampEvidence())
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "librdkafka, 2.14.1",
+        "confluent-kafka-go, 2.14.1",
+        "karafka, v2.4.0-rdkafka-ruby-v0.17.0-librdkafka-v2.4.0"
+    })
+    void recognizesLibrdkafkaByNameOrVersion(String softwareName, String softwareVersion) {
+        assertThat(listBehaviors(softwareName, softwareVersion))
+                .containsExactly(ClientBehavior.RETRIES_EVERY_BATCH, ClientBehavior.LISTS_CONCURRENTLY);
+    }
+
+    @Test
+    void grantsNoExemptionAndNoGuaranteeToUnknownSoftware() {
+        assertThat(listBehaviors("ClickHouse", "25.1")).isEmpty();
+    }
+
+    @Test
+    void exemptsUnnamedSoftwareFromGuardsOfLibrdkafka() {
+        assertThat(listBehaviors("", ""))
+                .contains(ClientBehavior.FOLLOWS_COORDINATOR, ClientBehavior.TOLERATES_OMITTED_BROKERS)
+                .doesNotContain(ClientBehavior.RETRIES_EVERY_BATCH, ClientBehavior.MERGES_LISTINGS);
+    }
+
+    private static List<ClientBehavior> listBehaviors(String softwareName, String softwareVersion) {
+        ClientProfile profile =
+                ClientProfile.resolveProfile(new ClientProfile.Software(softwareName, softwareVersion), "billing");
+        return Arrays.stream(ClientBehavior.values()).filter(profile::hasBehavior).toList();
+    }
+}
