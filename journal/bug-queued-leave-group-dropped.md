@@ -8,6 +8,7 @@ Apache Kafka 4.1 took 44 to 46 s.
 **Cause.** A member that closes during a rebalance sends LeaveGroup behind its pending JoinGroup, and disconnects after 5 s. `Session.releaseState`
 discards queued requests, so the member enters the next generation and stays for a session timeout.
 
-**Open.** No fix was tried. The broker could execute a queued, authorized LeaveGroup that names a member ID.
+**Fix.** At a client's disconnect, `Session.handleClose` starts the first queued LeaveGroup, which passes the usual authorization. One that names a
+member only by its instance ID is dropped, because it could remove that instance's next member.
 
-**Test.** `GroupHandlerTest.executesLeaveGroupThatIsQueuedAtADisconnect` is expected to fail.
+**Test.** `GroupHandlerTest.executesLeaveGroupThatIsQueuedAtADisconnect`, and `dropsQueuedLeaveGroupWithoutMemberIdAtADisconnect`.

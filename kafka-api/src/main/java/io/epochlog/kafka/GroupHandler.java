@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -67,6 +68,11 @@ final class GroupHandler implements RequestDecoder {
             AuditedDecoder.auditRequest(exchange, request);
         }
         Session session = exchange.getSession();
+        if (session.isClosed() && request instanceof LeaveGroupRequestData leave && lacksMemberId(leave)) {
+            // Its client has given up, and an instance ID alone can denote a later member.
+            exchange.completeWithoutResponse();
+            return;
+        }
         clearDefaultEpochs(session, request);
         groups.handleRequest(
                 context, request, AccessGate.createTopicFilter(broker, session), session.getGroupClient(), response -> {
@@ -109,6 +115,10 @@ final class GroupHandler implements RequestDecoder {
                     .filter(partition -> partition.committedLeaderEpoch() == 0)
                     .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
         }
+    }
+
+    private static boolean lacksMemberId(LeaveGroupRequestData request) {
+        return request.members().stream().anyMatch(member -> member.memberId().isEmpty());
     }
 
     private void addAuthorizedOperations(Session session, ApiMessage request, ApiMessage response) {

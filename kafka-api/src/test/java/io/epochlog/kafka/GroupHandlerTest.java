@@ -138,7 +138,6 @@ class GroupHandlerTest {
 
     /** A librdkafka consumer that closes during a rebalance disconnects 5 s after its LeaveGroup. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void executesLeaveGroupThatIsQueuedAtADisconnect() {
         TestClient client = connectClient("librdkafka");
         client.sendRequest(new JoinGroupRequestData());
@@ -150,6 +149,22 @@ class GroupHandlerTest {
         cluster.simulation.runForMs(10);
 
         assertThat(cluster.groupRequests.getLast().getClass()).isEqualTo(LeaveGroupRequestData.class);
+    }
+
+    /** The instance can have joined again since its client sent the request. */
+    @Test
+    void dropsQueuedLeaveGroupWithoutMemberIdAtADisconnect() {
+        TestClient client = connectClient("apache-kafka-java");
+        client.sendRequest(new JoinGroupRequestData());
+        var member = new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId("instance");
+        client.sendRequest(new LeaveGroupRequestData().setMembers(List.of(member)), 3);
+        cluster.simulation.runForMs(10);
+
+        client.close();
+        completeGroupRequest(new JoinGroupResponseData());
+        cluster.simulation.runForMs(10);
+
+        assertThat(cluster.groupRequests).singleElement().isInstanceOf(JoinGroupRequestData.class);
     }
 
     private void completeGroupRequest(ApiMessage response) {

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,7 +226,15 @@ public final class Session implements ClientSession {
 
     @Override
     public void handleClose() {
+        // A member that closes during a rebalance sends LeaveGroup behind its JoinGroup, and disconnects without a response.
+        Exchange leave = waitingExchange;
+        while (leave != null && !leave.hasApiKey(ApiKeys.LEAVE_GROUP)) {
+            leave = leave.getNext();
+        }
         releaseState();
+        if (leave != null) {
+            leave.startHandler();
+        }
     }
 
     public InetAddress getClientAddress() {
