@@ -29,3 +29,8 @@ lacks every partition whose leader has moved. The run left no logs; the probable
 With only 2,001 ephemeral ports, the original rule failed its one run. Consumers logged 12 resets, and one stopped reading the partitions
 of one broker at the moment when the rule matched its port there; gdb showed neither function of the deadlock. The corrected rule passed 5 of 5 runs, two of them with that
 port range and without a reset. Three more runs ended during topic creation on overloaded cores.
+
+**Other connections.** librdkafka also asks for Metadata on its bootstrap and coordinator connections. A group member's connection now keeps the failed broker
+too, and so does a request for topics with the address, `client.id` and software of such a connection. A request without topics does not: it is how an
+admin client with the same default ID refreshes, and its listings would wait for the failed broker. A broker to which the consumer has sent neither a Fetch nor
+a member's request still cannot tell it from an admin client. The deadlock was not run again.

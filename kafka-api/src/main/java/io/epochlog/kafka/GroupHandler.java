@@ -12,6 +12,8 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -36,6 +38,9 @@ final class GroupHandler implements RequestDecoder {
     private static final int MAX_AUDITED_COMMITS = 10;
 
     private static final long LISTING_RETRY_BACKOFF_MS = 200;
+
+    private static final Set<ApiKeys> MEMBER_APIS =
+            EnumSet.of(ApiKeys.JOIN_GROUP, ApiKeys.HEARTBEAT, ApiKeys.CONSUMER_GROUP_HEARTBEAT);
 
     private final GroupService groups;
     private final BrokerContext broker;
@@ -72,6 +77,9 @@ final class GroupHandler implements RequestDecoder {
             // Its client has given up, and an instance ID alone can denote a later member.
             exchange.completeWithoutResponse();
             return;
+        }
+        if (MEMBER_APIS.contains(context.header.apiKey())) {
+            session.getMetadataRequestState().markCoordinatorClient();
         }
         clearDefaultEpochs(session, request);
         groups.handleRequest(

@@ -26,7 +26,7 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
         return exchange -> {
             if (!(request.body() instanceof DescribeTransactionsRequestData
                     || request.body() instanceof ListTransactionsRequestData)) {
-                exchange.getSession().getMetadataRequestState().markTransactional();
+                exchange.getSession().getMetadataRequestState().markCoordinatorClient();
             }
             stalls.recordRequest(exchange.getSession(), request.body());
             GroupHandler.clearDefaultEpochs(exchange.getSession(), request.body());

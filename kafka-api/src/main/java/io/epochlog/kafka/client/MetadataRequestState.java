@@ -4,15 +4,15 @@ package io.epochlog.kafka.client;
 public final class MetadataRequestState {
 
     private int listedBrokerCount = Integer.MAX_VALUE;
-    private boolean transactional;
+    private boolean coordinatorClient;
 
-    /** Returns whether a transactional producer has used the connection. */
-    public boolean isTransactional() {
-        return transactional;
+    /** Returns whether a group member or a transactional producer has used the connection. */
+    public boolean isCoordinatorClient() {
+        return coordinatorClient;
     }
 
-    public void markTransactional() {
-        transactional = true;
+    public void markCoordinatorClient() {
+        coordinatorClient = true;
     }
 
     /** Returns the number of brokers in the last response, or {@link Integer#MAX_VALUE} before the first. */

@@ -11,6 +11,8 @@ import io.epochlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which brokers a client knows. A broker can fail and return within a second, whereas clients expect Kafka's nine.
@@ -19,11 +21,24 @@ import java.util.Map;
 final class BrokerListing {
     private static final long FAILED_BROKER_RETENTION_MS = 10_000;
 
+    /** After a failure all consumers ask at once, and each request must not scan all sessions. */
+    private static final long CLIENT_KEY_CACHE_TIME_MS = 1_000;
+
     private final EventLoop loop;
     private final SessionRegistry sessions;
 
     /** {@link Long#MAX_VALUE} for a live broker, since a response can precede the update that reports its failure. */
     private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
+
+    private Set<ClientKey> dataClientKeys = Set.of();
+    private long keysExpiryMs = Long.MIN_VALUE;
+
+    /** What the connections of one client have in common. It has hash codes, so that a cached key keeps no long string in memory. */
+    private record ClientKey(String addressAndId, int softwareHash) {
+        ClientKey(Session session) {
+            this(session.getGroupClient().getClientKey(), session.getSoftware().hashCode());
+        }
+    }
 
     BrokerListing(EventLoop loop, SessionRegistry sessions) {
         this.loop = loop;
@@ -36,19 +51,41 @@ final class BrokerListing {
      *
      * <p>librdkafka can deadlock if it forgets a broker while it validates a position there, so its consumers keep a failed
      * broker until their partitions have moved. Admin clients do not, because they wait for every listed broker.
-     * Only a Fetch on the connection tells the two apart. A transactional producer keeps it too: it fails a transaction
-     * if it forgets the group's coordinator during a TxnOffsetCommit.
+     * A transactional producer keeps it too: it fails a transaction if it forgets the group's coordinator during a
+     * TxnOffsetCommit.
      */
-    List<BrokerState> listBrokers(MetadataImage image, Session session) {
+    List<BrokerState> listBrokers(MetadataImage image, Session session, boolean namesTopics) {
         boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
-        boolean keepsFailed = !session.getProfile().hasBehavior(ClientBehavior.TOLERATES_OMITTED_BROKERS)
-                && (session.getConsumerState().getFetchState() != null
-                        || session.getMetadataRequestState().isTransactional());
         List<BrokerState> brokers = image.getBrokers().stream()
-                .filter(broker -> broker.live() || noneLive || (keepsFailed && hasFailedRecently(broker)))
+                .filter(broker -> broker.live()
+                        || noneLive
+                        || (hasFailedRecently(broker) && keepsFailedBrokers(session, namesTopics)))
                 .toList();
         session.getMetadataRequestState().setListedBrokerCount(brokers.size());
         return brokers;
+    }
+
+    /** An admin client can share a consumer's key, but it names no topics when it refreshes its brokers. */
+    private boolean keepsFailedBrokers(Session session, boolean namesTopics) {
+        return !session.getProfile().hasBehavior(ClientBehavior.TOLERATES_OMITTED_BROKERS)
+                && (isDataConnection(session)
+                        || (namesTopics && getDataClientKeys().contains(new ClientKey(session))));
+    }
+
+    private static boolean isDataConnection(Session session) {
+        return session.getConsumerState().getFetchState() != null
+                || session.getMetadataRequestState().isCoordinatorClient();
+    }
+
+    private Set<ClientKey> getDataClientKeys() {
+        if (loop.getMonotonicMs() >= keysExpiryMs) {
+            keysExpiryMs = loop.getMonotonicMs() + CLIENT_KEY_CACHE_TIME_MS;
+            dataClientKeys = sessions.listSessions().stream()
+                    .filter(BrokerListing::isDataConnection)
+                    .map(ClientKey::new)
+                    .collect(Collectors.toSet());
+        }
+        return dataClientKeys;
     }
 
     void handleMetadataUpdate(MetadataUpdate update) {

@@ -166,11 +166,11 @@ public final class MetadataHandler {
         exchange.sendResponse(response);
     }
 
-    private MetadataResponseData describeBrokers(MetadataImage image, Session session) {
+    private MetadataResponseData describeBrokers(MetadataImage image, Session session, boolean namesTopics) {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(KafkaIds.formatClusterId(image))
                 .setControllerId(chooseAdminBroker(image, session));
-        List<BrokerState> brokers = brokerListing.listBrokers(image, session);
+        List<BrokerState> brokers = brokerListing.listBrokers(image, session, namesTopics);
         for (BrokerState broker : brokers) {
             Endpoint endpoint =
                     broker.profile().findKafkaEndpoint(session.getListener().name());
@@ -290,7 +290,7 @@ public final class MetadataHandler {
 
         private void sendTopics() {
             MetadataImage image = context.getImage();
-            MetadataResponseData response = describeBrokers(image, exchange.getSession());
+            MetadataResponseData response = describeBrokers(image, exchange.getSession(), requestedTopics != null && !requestedTopics.isEmpty());
             short version = exchange.getVersion();
             if (requestedTopics == null) {
                 image.getTopics()

@@ -229,7 +229,7 @@ final class ProduceOperation implements ResponseFrame {
             leader = servingLeader;
             openPartCount++;
             if (transactionalId != null && TransactionBatches.isTransactional(batch, batch.position())) {
-                exchange.getSession().getMetadataRequestState().markTransactional();
+                exchange.getSession().getMetadataRequestState().markCoordinatorClient();
                 context.participants()
                         .submitBatch(
                                 servingLeader,

@@ -317,6 +317,10 @@ public final class Session implements ClientSession {
         return profile;
     }
 
+    public ClientProfile.Software getSoftware() {
+        return software;
+    }
+
     /** Takes the fields of an ApiVersions request, which are empty below version 3. */
     public void setClientSoftware(String name, String version) {
         if (!name.isEmpty()) {

@@ -19,12 +19,15 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -145,6 +148,26 @@ class MetadataResponseTest {
 
         cluster.simulation.runForMs(8_000);
         assertThat(countBrokers(consumer, "events")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsFailedBrokerOnOtherConnectionOfLibrdkafkaConsumer(boolean fetches) {
+        Topic topic = cluster.createTopic("events", 1);
+        TestClient consumer = connectClient("librdkafka");
+        if (fetches) {
+            consumer.fetchPartition(topic, Requests.createPosition(0, 0));
+        } else {
+            consumer.sendRequest(new HeartbeatRequestData());
+        }
+        TestClient otherConnection = connectClient("librdkafka");
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(100);
+
+        assertThat(countBrokers(otherConnection, "events")).isEqualTo(3);
+        assertThat(countBrokers(otherConnection))
+                .as("an admin client's refresh of its brokers")
+                .isEqualTo(2);
     }
 
     /** This request equals an admin client's DescribeTopics, which must not get the failed broker. */
