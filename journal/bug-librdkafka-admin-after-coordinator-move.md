@@ -1,4 +1,4 @@
-# A librdkafka admin client crashes or keeps failing after a coordinator move (open)
+# A librdkafka admin client crashes or keeps failing after a coordinator move
 
 **Found by** an independent tester (a model), with confluent-kafka 2.14.0 (librdkafka 2.14.1).
 
@@ -20,9 +20,10 @@ On 0.3.3, no call failed without the drain, and a new admin client succeeded aft
 - By its source, a failed admin request does not evict the cached coordinator, and each use postpones the entry's expiry. The client therefore keeps asking
   the former coordinator, which [disconnects it](bug-librdkafka-offset-fetch-not-retried.md) if it names partitions.
 
-**Fix.** None was tried, because the find came too late for a fix to be tested for 0.3.3. NOT_COORDINATOR is the protocol's answer. A disconnect for
-requests without partitions would probably replace the crash with the lasting transport error.
+**Fix.** The former coordinator forwards the request (`OffsetFetchForwarder`), so the stale cache does no harm. If no coordinator answers, it
+disconnects the client, also for a request without partitions.
 
-**Test.** `GroupHandlerTest.withholdsNotCoordinatorFromLibrdkafkaThatFetchesAllOffsets` is expected to fail. It runs no librdkafka, and shows only that the
-broker sends the response that triggers the crash. One case of `disconnectsLibrdkafkaConsumerThatFetchesOffsetsFromFormerCoordinator` asserts that response, and
-would change with a fix. The transport error has no test, because the stale cache is the client's.
+The plan was to delete the disconnect, and to answer COORDINATOR_LOAD_IN_PROGRESS instead. That was not built: a broker that cannot forward, as during an
+upgrade or behind a cut link, would keep a consumer retrying there, whereas a disconnect makes it look up the coordinator.
+
+**Test.** `OffsetFetchForwardingTest`, `GroupHandlerTest.withholdsNotCoordinatorFromLibrdkafkaThatFetchesAllOffsets`.

@@ -7,9 +7,10 @@ partitions in a stable group, and read nothing for the 340 s that it was watched
 
 **Cause.** librdkafka's assignment code does not repeat an OffsetFetch after NOT_COORDINATOR or COORDINATOR_NOT_AVAILABLE. It does after a disconnect.
 
-**Fix.** `GroupHandler` closes a librdkafka connection in place of those errors, if the request names its partitions.
+**Fix.** `GroupHandler` closes a librdkafka connection in place of those errors, if the request names its partitions. From 0.4.0 it first
+[forwards the request](bug-librdkafka-admin-after-coordinator-move.md).
 
-**Test.** `GroupHandlerTest.disconnectsLibrdkafkaConsumerThatFetchesOffsetsFromFormerCoordinator`. The tester's script stalled five consumers on 0.3.2, and
+**Test.** `GroupHandlerTest.disconnectsLibrdkafkaConsumerWhoseOffsetFetchReachesNoCoordinator`. The tester's script stalled five consumers on 0.3.2, and
 none with the fix.
 
 **Cost.** One reconnect. A librdkafka admin client that names partitions gets a transport error in place of NOT_COORDINATOR.

@@ -41,6 +41,7 @@ public final class GroupCoordinator implements GroupService {
     private final ConsumerGroupApi consumerGroups;
     private final OffsetCommitApi offsetCommits;
     private final OffsetFetchApi offsetFetches;
+    private final OffsetFetchForwarder offsetFetchForwarder;
     private final GroupAdminApi admin;
     private final ClusterListing listing;
     private final TransactionApi transactions;
@@ -69,6 +70,7 @@ public final class GroupCoordinator implements GroupService {
         consumerGroups = new ConsumerGroupApi(runtime.random(), router);
         offsetCommits = new OffsetCommitApi(router);
         offsetFetches = new OffsetFetchApi(controller, router);
+        offsetFetchForwarder = new OffsetFetchForwarder(runtime, controller, offsetFetches);
         CoordinatorMoves moves = new CoordinatorMoves(runtime);
         admin = new GroupAdminApi(router);
         listing = new ClusterListing(runtime, controller, router, moves);
@@ -95,6 +97,8 @@ public final class GroupCoordinator implements GroupService {
                 consumerGroups.handleHeartbeat(context, data, filter, callback);
             case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
             case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
+            case OffsetFetchRequestData data when !client.followsCoordinator() ->
+                offsetFetchForwarder.fetchOffsets(context.apiVersion(), data, callback);
             case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
             case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, client, callback);
             case FindCoordinatorRequestData data -> finder.findCoordinators(context, data, callback);

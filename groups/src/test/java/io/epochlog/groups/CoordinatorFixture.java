@@ -304,6 +304,10 @@ public final class CoordinatorFixture {
         });
     }
 
+    public boolean followsCoordinator() {
+        return true;
+    }
+
     public String getClientKey() {
         return "client";
     }

@@ -57,7 +57,7 @@ final class CommittedEpochCheck {
         });
     }
 
-    static boolean namesPartitions(OffsetFetchRequestData request) {
+    private static boolean namesPartitions(OffsetFetchRequestData request) {
         return request.topics() != null && request.groups().stream().allMatch(group -> group.topics() != null);
     }
 

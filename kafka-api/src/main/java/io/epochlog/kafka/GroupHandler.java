@@ -148,14 +148,6 @@ final class GroupHandler implements RequestDecoder {
         }
     }
 
-    private static boolean reportsOtherCoordinator(OffsetFetchResponseData response) {
-        Errors error = Errors.forCode(
-                response.groups().isEmpty()
-                        ? response.errorCode()
-                        : response.groups().getFirst().errorCode());
-        return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
-    }
-
     private static void sendListing(Exchange exchange, ListGroupsResponseData listing) {
         exchange.sendResponse(listing);
         if (listing.errorCode() == Errors.NOT_COORDINATOR.code()
@@ -169,10 +161,9 @@ final class GroupHandler implements RequestDecoder {
         Session session = exchange.getSession();
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
             if (!session.getProfile().hasBehavior(ClientBehavior.FOLLOWS_COORDINATOR)
-                    && CommittedEpochCheck.namesPartitions(fetch)
-                    && reportsOtherCoordinator(offsets)) {
-                // librdkafka's consumer repeats the request after a disconnect. After the error it would never read those
-                // partitions.
+                    && GroupService.reportsOtherCoordinator(offsets)) {
+                // No coordinator has answered. After the error, librdkafka's consumer would never read those
+                // partitions, and its admin client would crash.
                 session.closeConnection();
             }
             new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);

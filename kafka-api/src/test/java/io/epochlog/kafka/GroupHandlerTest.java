@@ -23,8 +23,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The adaptations of group requests to particular clients. */
 class GroupHandlerTest {
@@ -100,10 +98,10 @@ class GroupHandlerTest {
         "librdkafka, 9, COORDINATOR_LOAD_IN_PROGRESS, true, false",
         "librdkafka, 9, NONE, true, false",
         "karafka, 9, NOT_COORDINATOR, true, true",
-        "librdkafka, 9, NOT_COORDINATOR, false, false",
+        "librdkafka, 9, NOT_COORDINATOR, false, true",
         "apache-kafka-java, 9, NOT_COORDINATOR, true, false"
     })
-    void disconnectsLibrdkafkaConsumerThatFetchesOffsetsFromFormerCoordinator(
+    void disconnectsLibrdkafkaConsumerWhoseOffsetFetchReachesNoCoordinator(
             String softwareName, int version, Errors error, boolean namesPartitions, boolean expectedClosed) {
         TestClient client = connectClient(softwareName);
         var request = new OffsetFetchRequestData();
@@ -125,7 +123,6 @@ class GroupHandlerTest {
 
     /** The admin client of librdkafka 2.14 dereferences a null pointer when an OffsetFetch gets NOT_COORDINATOR. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void withholdsNotCoordinatorFromLibrdkafkaThatFetchesAllOffsets() {
         TestClient client = connectClient("librdkafka");
 

@@ -10,6 +10,9 @@ public interface GroupClient {
     /** Reports, possibly inside the call, whether {@link #getConfirmationNanos} has advanced to a lower bound of the request's arrival. */
     void confirmRequest(Consumer<Boolean> callback);
 
+    /** Returns whether the client repeats an OffsetFetch at the coordinator after NOT_COORDINATOR. */
+    boolean followsCoordinator();
+
     /** Returns a value that is equal for all connections of the client, at every broker. */
     String getClientKey();
 

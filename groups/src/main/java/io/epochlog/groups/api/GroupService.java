@@ -2,8 +2,10 @@ package io.epochlog.groups.api;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
 
 /** The consumer group APIs of one broker. Called on the state thread, where callbacks also run. */
@@ -34,4 +36,13 @@ public interface GroupService {
             TopicFilter filter,
             GroupClient client,
             Consumer<ApiMessage> callback);
+
+    /** Returns whether {@code response} tells its client to look up the coordinator of its first group. */
+    static boolean reportsOtherCoordinator(OffsetFetchResponseData response) {
+        Errors error = Errors.forCode(
+                response.groups().isEmpty()
+                        ? response.errorCode()
+                        : response.groups().getFirst().errorCode());
+        return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
+    }
 }

@@ -48,6 +48,11 @@ public final class SessionGroupClient implements GroupClient {
     }
 
     @Override
+    public boolean followsCoordinator() {
+        return session.getProfile().hasBehavior(ClientBehavior.FOLLOWS_COORDINATOR);
+    }
+
+    @Override
     public String getClientKey() {
         return session.getClientAddress().getHostAddress() + "/" + Objects.hashCode(session.getClientId());
     }

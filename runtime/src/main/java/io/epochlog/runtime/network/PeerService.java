@@ -21,5 +21,7 @@ public enum PeerService {
     /** Broker to broker: the groups of an offsets partition. */
     GROUP_LISTING,
     /** The command {@code cluster init}, in the name of any node, to a controller. */
-    INITIALIZATION
+    INITIALIZATION,
+    /** Broker to broker: an OffsetFetch for the group's coordinator. */
+    OFFSET_FETCH
 }

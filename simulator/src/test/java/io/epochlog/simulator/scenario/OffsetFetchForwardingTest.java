@@ -1,0 +1,57 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerRequest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** OffsetFetch at a broker that is not the group's coordinator. */
+final class OffsetFetchForwardingTest {
+    private final ClusterScenario scenario = new ClusterScenario();
+    private int coordinatorId;
+
+    @BeforeEach
+    void createGroup() {
+        scenario.connectClient(A).findCoordinatorId();
+        scenario.runForMs(2_000);
+        coordinatorId = scenario.connectClient(A).findCoordinatorId();
+        scenario.commitRecords(A, 10);
+        assertThat(scenario.connectClient(coordinatorId).commitGroupOffset(0)).isEqualTo("committed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"librdkafka, offset=5", "karafka, offset=5", "apache-kafka-java, NOT_COORDINATOR"})
+    void previousCoordinatorForwardsUnlessClientFollowsCoordinator(String softwareName, String expectedResult) {
+        KafkaTestClient client = scenario.connectClient(coordinatorId);
+        client.sendSoftwareName(softwareName);
+        scenario.callController((coordinatorId + 1) % 3, new ControllerRequest.SetDraining(coordinatorId, true));
+        scenario.runForMs(5_000);
+        int nextCoordinatorId = scenario.connectClient(A).findCoordinatorId();
+        assertThat(nextCoordinatorId).isNotEqualTo(coordinatorId);
+        assertThat(scenario.connectClient(nextCoordinatorId).commitGroupOffset(5)).isEqualTo("committed");
+
+        assertThat(client.fetchGroupOffset()).isEqualTo(expectedResult);
+    }
+
+    @Test
+    void disconnectsIfCoordinatorDoesNotAnswerAndForwardsToItsSuccessor() {
+        int otherId = (coordinatorId + 1) % 3;
+        scenario.getNode(coordinatorId).pause();
+        assertThat(fetchAsLibrdkafka(otherId)).isEqualTo(KafkaTestClient.DISCONNECTED);
+
+        scenario.runForMs(5_000);
+
+        assertThat(fetchAsLibrdkafka(otherId)).isEqualTo("offset=0");
+        assertThat(fetchAsLibrdkafka((coordinatorId + 2) % 3)).isEqualTo("offset=0");
+    }
+
+    private String fetchAsLibrdkafka(int brokerId) {
+        KafkaTestClient client = scenario.connectClient(brokerId);
+        client.sendSoftwareName("librdkafka");
+        return client.fetchGroupOffset();
+    }
+}
