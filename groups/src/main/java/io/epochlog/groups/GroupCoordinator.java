@@ -97,7 +97,8 @@ public final class GroupCoordinator implements GroupService {
                 consumerGroups.handleHeartbeat(context, data, filter, callback);
             case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
             case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
-            case OffsetFetchRequestData data when !client.followsCoordinator() ->
+            case OffsetFetchRequestData data
+            when !client.followsCoordinator() ->
                 offsetFetchForwarder.fetchOffsets(context.apiVersion(), data, callback);
             case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
             case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, client, callback);

@@ -101,7 +101,9 @@ final class GroupHandler implements RequestDecoder {
         ClientProfile profile = exchange.getSession().getProfile();
         return response instanceof ListGroupsResponseData listing
                 && Errors.forCode(listing.errorCode()).exception() instanceof RetriableException
-                && (profile.hasBehavior(ClientBehavior.IGNORES_LISTING_ERRORS) || (exchange.getVersion() == 0 && !profile.hasBehavior(ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0)));
+                && (profile.hasBehavior(ClientBehavior.IGNORES_LISTING_ERRORS)
+                        || (exchange.getVersion() == 0
+                                && !profile.hasBehavior(ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0)));
     }
 
     /**

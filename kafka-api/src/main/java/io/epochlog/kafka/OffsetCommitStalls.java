@@ -1,7 +1,7 @@
 package io.epochlog.kafka;
 
-import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;

@@ -69,8 +69,10 @@ public final class ClientProfile {
             new Rule(matchClientId("(aiokafka-|kafka-python-(1|2\\.0)\\.).*"), NEVER_PROBES_VERSIONS));
 
     /** The profile of a connection before its first request. */
-    public static final ClientProfile UNKNOWN = new ClientProfile(EnumSet.noneOf(ClientBehavior.class));
+    public static final ClientProfile UNKNOWN =
+            new ClientProfile(UNNAMED_SOFTWARE, EnumSet.noneOf(ClientBehavior.class));
 
+    private final Software software;
     private final Set<ClientBehavior> behaviors;
 
     /** The fields of ApiVersions. */
@@ -84,7 +86,8 @@ public final class ClientProfile {
         }
     }
 
-    private ClientProfile(Set<ClientBehavior> behaviors) {
+    private ClientProfile(Software software, Set<ClientBehavior> behaviors) {
+        this.software = software;
         this.behaviors = behaviors;
     }
 
@@ -94,7 +97,16 @@ public final class ClientProfile {
         RULES.stream()
                 .filter(rule -> rule.condition().test(client))
                 .forEach(rule -> behaviors.addAll(rule.behaviors()));
-        return new ClientProfile(behaviors);
+        return new ClientProfile(software, behaviors);
+    }
+
+    /** Takes the fields of an ApiVersions request, which are empty below version 3. */
+    public ClientProfile withSoftware(String name, String version, @Nullable String clientId) {
+        return name.isEmpty() ? this : resolveProfile(new Software(name, version), clientId);
+    }
+
+    public Software getSoftware() {
+        return software;
     }
 
     public boolean hasBehavior(ClientBehavior behavior) {

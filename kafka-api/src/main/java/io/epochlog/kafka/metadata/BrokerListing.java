@@ -36,7 +36,9 @@ final class BrokerListing {
     /** What the connections of one client have in common. It has hash codes, so that a cached key keeps no long string in memory. */
     private record ClientKey(String addressAndId, int softwareHash) {
         ClientKey(Session session) {
-            this(session.getGroupClient().getClientKey(), session.getSoftware().hashCode());
+            this(
+                    session.getGroupClient().getClientKey(),
+                    session.getProfile().getSoftware().hashCode());
         }
     }
 

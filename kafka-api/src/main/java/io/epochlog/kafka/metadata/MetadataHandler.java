@@ -1,10 +1,10 @@
 package io.epochlog.kafka.metadata;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;
@@ -290,7 +290,8 @@ public final class MetadataHandler {
 
         private void sendTopics() {
             MetadataImage image = context.getImage();
-            MetadataResponseData response = describeBrokers(image, exchange.getSession(), requestedTopics != null && !requestedTopics.isEmpty());
+            MetadataResponseData response = describeBrokers(
+                    image, exchange.getSession(), requestedTopics != null && !requestedTopics.isEmpty());
             short version = exchange.getVersion();
             if (requestedTopics == null) {
                 image.getTopics()

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.produce;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
 import io.epochlog.kafka.codec.ProduceResponseWriter;
@@ -9,7 +10,6 @@ import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.PartitionId;

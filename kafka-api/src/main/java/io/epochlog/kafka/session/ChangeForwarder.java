@@ -85,7 +85,8 @@ public final class ChangeForwarder {
      * ignores a refusal, and disconnects after a timeout. Other clients send it to the broker that Metadata names.
      */
     private boolean mayBeAiokafkaDeletion() {
-        return session.getProfile().hasBehavior(ClientBehavior.IGNORES_REFUSED_DELETION) && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
+        return session.getProfile().hasBehavior(ClientBehavior.IGNORES_REFUSED_DELETION)
+                && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
     }
 
     /** Several changes are all checked first, because a repeated request would fail for those that were executed. */

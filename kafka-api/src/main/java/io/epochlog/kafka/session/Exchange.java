@@ -152,6 +152,28 @@ public final class Exchange implements Runnable, Prefetchable {
         return apiKey == key.id;
     }
 
+    /**
+     * Returns the first LeaveGroup from this request on. A member that closes during a rebalance sends it behind its JoinGroup,
+     * and disconnects without a response, so it is executed after the disconnect.
+     */
+    @Nullable
+    Exchange findLeaveGroup() {
+        Exchange exchange = this;
+        while (exchange != null && !exchange.hasApiKey(ApiKeys.LEAVE_GROUP)) {
+            exchange = exchange.next;
+        }
+        return exchange;
+    }
+
+    /** Only an operator is told. An unregistered broker knows no users, so with authentication the reason is only in the logs. */
+    @Nullable
+    String findUnavailabilityReason() {
+        BrokerContext context = session.getContext();
+        return isOperatorRequest() && !context.settings().security().authenticationRequired()
+                ? context.controller().findInactiveReason()
+                : null;
+    }
+
     boolean isProduce() {
         return apiKey == ApiKeys.PRODUCE.id;
     }

@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +91,6 @@ public final class Session implements ClientSession {
 
     private boolean floodPaused;
     private long connectionId;
-    private ClientProfile.Software software = ClientProfile.UNNAMED_SOFTWARE;
     private ClientProfile profile = ClientProfile.UNKNOWN;
     private long unansweredBytes;
     private long unsentBytes;
@@ -226,11 +224,7 @@ public final class Session implements ClientSession {
 
     @Override
     public void handleClose() {
-        // A member that closes during a rebalance sends LeaveGroup behind its JoinGroup, and disconnects without a response.
-        Exchange leave = waitingExchange;
-        while (leave != null && !leave.hasApiKey(ApiKeys.LEAVE_GROUP)) {
-            leave = leave.getNext();
-        }
+        Exchange leave = waitingExchange == null ? null : waitingExchange.findLeaveGroup();
         releaseState();
         if (leave != null) {
             leave.startHandler();
@@ -317,16 +311,8 @@ public final class Session implements ClientSession {
         return profile;
     }
 
-    public ClientProfile.Software getSoftware() {
-        return software;
-    }
-
-    /** Takes the fields of an ApiVersions request, which are empty below version 3. */
     public void setClientSoftware(String name, String version) {
-        if (!name.isEmpty()) {
-            software = new ClientProfile.Software(name, version);
-            profile = ClientProfile.resolveProfile(software, clientId);
-        }
+        profile = profile.withSoftware(name, version, clientId);
     }
 
     public boolean isClosed() {
@@ -417,7 +403,7 @@ public final class Session implements ClientSession {
         if (!registered) {
             registered = true;
             clientId = exchange.getClientId();
-            profile = ClientProfile.resolveProfile(software, clientId);
+            profile = ClientProfile.resolveProfile(profile.getSoftware(), clientId);
             registry.addSession(this);
         }
         if (oldestExchange == null) {
@@ -541,15 +527,8 @@ public final class Session implements ClientSession {
         }
     }
 
-    /** An unregistered broker knows no users, so with authentication the reason is only in the logs. */
     private void explainUnavailability(Exchange exchange) {
-        if (closed
-                || waitingExchange != null
-                || !exchange.isOperatorRequest()
-                || context.settings().security().authenticationRequired()) {
-            return;
-        }
-        String reason = context.controller().findInactiveReason();
+        String reason = closed || waitingExchange != null ? null : exchange.findUnavailabilityReason();
         if (reason != null) {
             appendExchange(exchange);
             startedCount++;
@@ -712,9 +691,6 @@ public final class Session implements ClientSession {
         startedCount = 0;
         diskReads.handleClose();
         consumerState.handleClose();
-        if (admission != null) {
-            admission.releaseBytes();
-            admission = null;
-        }
+        suspendLargeRequest();
     }
 }

@@ -52,7 +52,8 @@ final class VersionProbeFilter {
         if (firstExchange.getVersion() != 0 || PROBED_APIS.stream().noneMatch(firstExchange::hasApiKey)) {
             return false;
         }
-        ClientProfile profile = ClientProfile.resolveProfile(ClientProfile.UNNAMED_SOFTWARE, firstExchange.getClientId());
+        ClientProfile profile =
+                ClientProfile.resolveProfile(ClientProfile.UNNAMED_SOFTWARE, firstExchange.getClientId());
         return !profile.hasBehavior(ClientBehavior.NEVER_PROBES_VERSIONS)
                 && (progressMs < windowEndMs || profile.hasBehavior(ClientBehavior.PROBES_VERSIONS));
     }

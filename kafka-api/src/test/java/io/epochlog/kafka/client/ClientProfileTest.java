@@ -51,6 +51,8 @@ final class ClientProfileTest {
     private static List<ClientBehavior> listBehaviors(String softwareName, String softwareVersion) {
         ClientProfile profile =
                 ClientProfile.resolveProfile(new ClientProfile.Software(softwareName, softwareVersion), "billing");
-        return Arrays.stream(ClientBehavior.values()).filter(profile::hasBehavior).toList();
+        return Arrays.stream(ClientBehavior.values())
+                .filter(profile::hasBehavior)
+                .toList();
     }
 }

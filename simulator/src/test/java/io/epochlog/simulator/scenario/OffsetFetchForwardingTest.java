@@ -32,7 +32,8 @@ final class OffsetFetchForwardingTest {
         scenario.runForMs(5_000);
         int nextCoordinatorId = scenario.connectClient(A).findCoordinatorId();
         assertThat(nextCoordinatorId).isNotEqualTo(coordinatorId);
-        assertThat(scenario.connectClient(nextCoordinatorId).commitGroupOffset(5)).isEqualTo("committed");
+        assertThat(scenario.connectClient(nextCoordinatorId).commitGroupOffset(5))
+                .isEqualTo("committed");
 
         assertThat(client.fetchGroupOffset()).isEqualTo(expectedResult);
     }
