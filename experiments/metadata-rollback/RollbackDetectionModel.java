@@ -40,7 +40,7 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
     static final class Voter {
         int fenceTerm, leaderTerm;
         int[] versions = new int[5];
-        boolean isJoined, isCaughtUp, isProven, skipsLostVoter, isMarkerPending;
+        boolean isJoined, isCaughtUp, isProven, isConfirmable, skipsLostVoter, isMarkerPending;
         Map<Integer, Report> reports = new HashMap<>();
         Map<Integer, Entry> acknowledgements = new HashMap<>();
     }
@@ -119,12 +119,17 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
         boolean isRolling = variant == Variant.design_rolling_reboots;
         Voter voter = voters[i] = new Voter();
         voter.isProven = files[i] != null && disks[i].term >= files[i].term && disks[i].log.containsEntry(files[i].log);
+        voter.isConfirmable = drawBoolean(0.7);
         voter.skipsLostVoter = !isRolling && drawBoolean(0.05);
         if (voter.isProven) voter.versions = files[i].versions.clone(); else files[i] = null;
     }
 
-    /** R13: all peers of three, and three of five. */
-    int getRequiredReportCount(Voter voter) { return Math.min(voterCount - 1, 3) - (voter.skipsLostVoter ? 1 : 0); }
+    /** R13: all peers of three, and three of five. Any majority may confirm a proof here, as if it had lost the run IDs. */
+    int getRequiredReportCount(Voter voter) {
+        return isConfirmed(voter) ? majority - 1 : Math.min(voterCount - 1, 3) - (voter.skipsLostVoter ? 1 : 0);
+    }
+
+    boolean isConfirmed(Voter voter) { return voter.isProven && voter.isConfirmable; }
 
     void collectReports(int i) {
         Voter voter = voters[i];
@@ -141,6 +146,7 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
         voter.fenceTerm = 1 + voter.reports.values().stream().mapToInt(Report::term).reduce(disks[i].term, Math::max);
         syncDisk(i, voter.fenceTerm, disks[i].log);
         voter.reports.clear();
+        voter.isJoined = isConfirmed(voter);
         if (drawBoolean(0.7)) collectReports(i);
     }
 
@@ -162,7 +168,7 @@ public class RollbackDetectionModel extends RandomizedModel<RollbackDetectionMod
             Voter voter = voters[i];
             if (!voter.isJoined || i != candidate && drawBoolean(0.2) || disks[i].term >= term
                     || disks[i].log.getPosition() > log.getPosition()
-                    || !voter.isCaughtUp && countCoveredReports(voter, log, false) < getRequiredReportCount(voter)) continue;
+                    || !voter.isCaughtUp && !isConfirmed(voter) && countCoveredReports(voter, log, false) < getRequiredReportCount(voter)) continue;
             supporters.add(i);
             needsMarker |= !voter.isProven && (i == candidate || variant != Variant.only_candidate_decides)
                     && countCoveredReports(voter, log, true) < (variant == Variant.one_proven_report_suffices ? 1 : majority);

@@ -18,6 +18,15 @@ class ControllerLimitsTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void controllerRebootsWhileAnotherIsDead() {
+        List<Integer> stoppedIds = TestCluster.CONTROLLER_IDS.subList(0, 2);
+        stoppedIds.forEach(id -> cluster.simulation.getNode(id).losePower());
+        cluster.startController(stoppedIds.getFirst());
+
+        assertLeaderIsReplacedWithinFiveSeconds();
+    }
+
+    @Test
     void controllerRestartsWhileAnotherIsDead() {
         List<Integer> stoppedIds = TestCluster.CONTROLLER_IDS.subList(0, 2);
         stoppedIds.forEach(id -> cluster.simulation.getNode(id).kill());

@@ -4,6 +4,7 @@ import io.epochlog.raft.common.LogPosition;
 import io.epochlog.raft.common.Membership;
 import io.epochlog.raft.common.ProofVersions;
 import io.epochlog.raft.common.QuorumConfig;
+import io.epochlog.raft.common.RunIds;
 import io.epochlog.raft.peer.PeerMessage.CatchUpState;
 import io.epochlog.raft.peer.PeerMessage.Status;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R13: keeps a controller whose disk may be empty, old or damaged from contradicting what it did before its start.
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
  * another member of each such majority that still has its disk. The first sufficient set gives the terms, from which the
  * fence term follows. The second gives the log positions, from peers that have persisted the fence term: they complete no
  * majority of an earlier term afterwards.
+ *
+ * <p>A disk that matches its proof files has lost nothing, unless the controller has run on another host since. Such a run is known
+ * to a sufficient set, so a majority that knows none <em>confirms</em> the proof. That majority then replaces both sets.
  */
 final class CatchUpGuard {
     /** Of the four peers, three include one of any two others. */
@@ -34,14 +39,17 @@ final class CatchUpGuard {
     private static final int NO_FENCE = 0;
 
     private final QuorumConfig config;
+    private final RunHistory runs;
     private final Supplier<Status> localStatusSource;
     /** The latest report of each peer in the current round. */
     private final Map<Integer, Report> reports = new TreeMap<>();
 
     private int fenceTerm = NO_FENCE;
+    private boolean confirmedByMajority;
 
-    CatchUpGuard(QuorumConfig config, Supplier<Status> localStatusSource) {
+    CatchUpGuard(QuorumConfig config, RunHistory runs, Supplier<Status> localStatusSource) {
         this.config = config;
+        this.runs = runs;
         this.localStatusSource = localStatusSource;
     }
 
@@ -49,10 +57,16 @@ final class CatchUpGuard {
         if (isFenced(status)) {
             reports.put(peerId, createReport(peerId, status));
         }
+        confirmedByMajority = confirmedByMajority || hasConfirmingMajority();
+    }
+
+    boolean isProofConfirmed() {
+        return confirmedByMajority && runs.hasMatchingProof();
     }
 
     void restartRounds() {
         fenceTerm = NO_FENCE;
+        confirmedByMajority = false;
         reports.clear();
     }
 
@@ -66,7 +80,7 @@ final class CatchUpGuard {
     }
 
     boolean isRoundComplete() {
-        return hasSufficientReports(_ -> true);
+        return isProofConfirmed() || hasSufficientReports(this::isCurrent);
     }
 
     /**
@@ -90,7 +104,7 @@ final class CatchUpGuard {
                 return false;
             }
         }
-        return localStatusSource.get().isCaughtUp() || hasSufficientReports(isCovered);
+        return localStatusSource.get().isCaughtUp() || isProofConfirmed() || hasSufficientReports(isCovered);
     }
 
     /**
@@ -119,6 +133,27 @@ final class CatchUpGuard {
         return voterIds.isEmpty()
                 ? config.getPeerIds()
                 : voterIds.stream().filter(id -> id != config.localId()).toList();
+    }
+
+    /** A flagged disk may have lost the IDs of the runs that it acknowledged. */
+    private boolean hasConfirmingMajority() {
+        Report localReport = createLocalReport();
+        List<Integer> voterIds = localReport.voterIds();
+        long peerCount = reports.values().stream()
+                .filter(report -> voterIds.contains(report.nodeId())
+                        && report.runIds() != null
+                        && isCurrent(report)
+                        && !report.diskFlagged()
+                        && report.membershipDurable()
+                        && report.voterIds().equals(voterIds))
+                .count();
+        return voterIds.contains(config.localId())
+                && 2 * (peerCount + 1) > listNamedVoterIds(localReport).size();
+    }
+
+    /** A peer below protocol version 4 has no run IDs. No proof is confirmed in a cluster that admits it. */
+    private boolean isCurrent(Report report) {
+        return report.runIds() == null || runs.isReportCurrent(report.nodeId(), report.runIds());
     }
 
     private boolean hasSufficientReports(Predicate<Report> isCounted) {
@@ -186,26 +221,34 @@ final class CatchUpGuard {
                 .voterIds();
         boolean logEmpty = voterIds.contains(nodeId) && status.lastPosition().equals(LogPosition.EMPTY);
         return new Report(
+                nodeId,
                 status.term(),
                 status.lastPosition(),
                 voterIds,
                 logEmpty,
-                !logEmpty && state != null && state.membershipDurable() && voterIds.size() == Membership.LARGE_SIZE,
+                !logEmpty && state != null && state.membershipDurable(),
                 status.isCaughtUp(),
                 state == null || state.diskFlagged(),
                 state != null && state.proven(),
-                status.getProofVersions().getVersion(nodeId));
+                status.getProofVersions().getVersion(nodeId),
+                status.findRunIds());
     }
 
     /** If {@code logEmpty}, then {@code voterIds} come from the sender's configuration. */
     record Report(
+            int nodeId,
             int term,
             LogPosition position,
             List<Integer> voterIds,
             boolean logEmpty,
-            boolean holdsFiveVoters,
+            boolean membershipDurable,
             boolean caughtUp,
             boolean diskFlagged,
             boolean proven,
-            int proofVersion) {}
+            int proofVersion,
+            @Nullable RunIds runIds) {
+        boolean holdsFiveVoters() {
+            return membershipDurable && voterIds.size() == Membership.LARGE_SIZE;
+        }
+    }
 }

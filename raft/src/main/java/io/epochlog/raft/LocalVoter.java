@@ -6,6 +6,7 @@ import io.epochlog.raft.common.Membership;
 import io.epochlog.raft.common.ProofVersions;
 import io.epochlog.raft.common.QuorumConfig;
 import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.RunIds;
 import io.epochlog.raft.peer.PeerLink;
 import io.epochlog.raft.peer.PeerLinks;
 import io.epochlog.raft.peer.PeerMessage;
@@ -13,6 +14,7 @@ import io.epochlog.raft.peer.PeerMessage.CatchUpState;
 import io.epochlog.raft.peer.PeerMessage.Status;
 import io.epochlog.raft.store.AsyncStore;
 import io.epochlog.raft.store.MembershipHistory;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;
@@ -31,6 +33,7 @@ final class LocalVoter implements PeerLink.Listener {
 
     private final VoterContext context;
     private final ClusterIdGuard clusterIdGuard;
+    private final RunHistory runs;
     /** Exactly one of {@code recovered} and {@code joined} is set. */
     private @Nullable RecoveredState recovered;
 
@@ -51,12 +54,13 @@ final class LocalVoter implements PeerLink.Listener {
         featureVersion = state.featureVersion();
         clusterIdGuard = new ClusterIdGuard(config);
         clusterIdGuard.setClusterId(state.clusterId());
+        runs = new RunHistory(config.localId(), store, runtime.random(), this::broadcastStatus);
         context = new VoterContext(
                 runtime,
                 config,
                 listener,
                 store,
-                new CatchUpGuard(config, this::createStatus),
+                new CatchUpGuard(config, runs, this::createStatus),
                 new MembershipHistory(state, store),
                 new PeerLinks(runtime, config, this));
         store.setEntryListener(this::handleAppendedEntry);
@@ -65,6 +69,7 @@ final class LocalVoter implements PeerLink.Listener {
 
     void connectToPeers() {
         NodeRuntime runtime = context.runtime();
+        runs.beginRun();
         runtime.network().listen(PeerService.RAFT, context.links()::acceptConnection);
         runtime.loop().repeatEveryMs(context.config().settings().heartbeatIntervalMs(), this::handleTick);
         handleTick();
@@ -117,7 +122,8 @@ final class LocalVoter implements PeerLink.Listener {
                         membership,
                         context.memberships().isLatestDurable(),
                         context.store().isProven(),
-                        context.store().getProofVersions()));
+                        context.store().getProofVersions(),
+                        runs.getDurableRunIds()));
     }
 
     @Override
@@ -132,6 +138,7 @@ final class LocalVoter implements PeerLink.Listener {
             context.links().addLinks(status.catchUpState().membership().endpoints());
         }
         mergeProofVersions(status.getProofVersions());
+        runs.mergeRunIds(Objects.requireNonNullElse(status.findRunIds(), RunIds.EMPTY), isInQuorum());
         raiseTerm(status.getFenceTerm());
         if (status.getFenceTerm() > (previousStatus == null ? 0 : previousStatus.getFenceTerm())) {
             context.store().runWhenDurable(context.getLink(peerId)::sendStatus);
@@ -184,6 +191,10 @@ final class LocalVoter implements PeerLink.Listener {
         store.setProofVersions(versions);
     }
 
+    private void broadcastStatus() {
+        context.links().broadcastStatus();
+    }
+
     private boolean isInQuorum() {
         return joined != null && !joined.isSuspended();
     }
@@ -198,6 +209,8 @@ final class LocalVoter implements PeerLink.Listener {
                 context.config().localId());
         context.guard().restartRounds();
         context.store().setProven(false);
+        runs.invalidateProof();
+        runs.beginRun();
         if (joined != null) {
             joined.suspendVoting();
         }
@@ -220,13 +233,17 @@ final class LocalVoter implements PeerLink.Listener {
             context.store().persistRecord(new FileRecord.ClusterId(committedId));
         }
         raiseFeatureVersion(context.listener().getFeatureVersion());
-        // Only five voters consult the flag, and feature version 1 lacks the record.
-        if (diskFlagged
-                && joined != null
-                && joined.isCaughtUp()
-                && context.memberships().getLatest().isLarge()) {
+        if (joined == null || !joined.isCaughtUp()) {
+            return;
+        }
+        boolean persistsRuns = context.listener().getFeatureVersion() >= FeatureVersion.V4;
+        // Only five voters and the confirmation of a proof consult the flag, and feature version 1 lacks the record.
+        if (diskFlagged && (persistsRuns || context.memberships().getLatest().isLarge())) {
             diskFlagged = false;
             context.store().persistRecord(new FileRecord.CaughtUp());
+        }
+        if (persistsRuns) {
+            runs.recordCatchUp();
         }
     }
 
@@ -278,10 +295,11 @@ final class LocalVoter implements PeerLink.Listener {
             return;
         }
         LOGGER.info(
-                "Joining the controller quorum with fenceTerm={}, lastPosition={} and voterIds={}",
+                "Joining the controller quorum with fenceTerm={}, lastPosition={} and voterIds={}; proofConfirmed={}",
                 guard.getFenceTerm(),
                 Objects.requireNonNull(recovered).getLastPosition(),
-                context.memberships().getLatest().voterIds());
+                context.memberships().getLatest().voterIds(),
+                guard.isProofConfirmed());
         joined = new JoinedVoter(context, recovered, new RollbackDetector(context.guard(), this::getFeatureVersion));
         recovered = null;
         context.links().broadcastStatus();

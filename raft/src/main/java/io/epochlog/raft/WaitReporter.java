@@ -45,7 +45,8 @@ final class WaitReporter {
             return subject + "the reports of controllers " + context.guard().listVotingPeerIds()
                     + ". Check that their disks complete writes and, in a new cluster, that all list the same controllers";
         }
-        return subject + describeLinks(unresponsiveIds) + ", because a starting controller needs "
+        return subject + describeLinks(unresponsiveIds)
+                + ", because a starting controller without a confirmed proof needs "
                 + (context.guard().listVotingPeerIds().size() == Membership.LARGE_SIZE - 1
                         ? "three others with intact disks, or all four"
                         : "all others")

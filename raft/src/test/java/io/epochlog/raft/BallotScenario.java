@@ -98,7 +98,8 @@ final class BallotScenario implements PeerLink.Listener {
                         Membership.createWithoutLearners(endpoints),
                         true,
                         true,
-                        ProofVersions.EMPTY));
+                        ProofVersions.EMPTY,
+                        null));
     }
 
     @Override

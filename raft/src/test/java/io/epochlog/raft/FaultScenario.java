@@ -27,7 +27,19 @@ final class FaultScenario {
         /** Each start draws the protocol version, as during an upgrade and its rollback. */
         THREE_OF_MIXED_VERSIONS,
         FIVE,
-        GROWING
+        GROWING,
+        /** Voters also move between two hosts, and return to one with the disk that matches its proof files. */
+        THREE_WITH_PROOFS,
+        FIVE_WITH_PROOFS,
+        GROWING_WITH_PROOFS;
+
+        boolean isGrowing() {
+            return this == GROWING || this == GROWING_WITH_PROOFS;
+        }
+
+        boolean hasProofs() {
+            return compareTo(THREE_WITH_PROOFS) >= 0;
+        }
     }
 
     private static final int FAULT_COUNT = 40;
@@ -37,6 +49,9 @@ final class FaultScenario {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final Map<Integer, SimulatedDisk.Snapshot> backups = new TreeMap<>();
+    /** The disk with which each voter left its other host. */
+    private final Map<Integer, SimulatedDisk.Snapshot> departureSnapshots = new TreeMap<>();
+
     private final Layout layout;
     private final List<Integer> nodeIds;
     private final Set<Integer> regressedIds = new TreeSet<>();
@@ -51,9 +66,16 @@ final class FaultScenario {
         random = new SplittableRandom(seed).split();
         RaftSettings settings = new RaftSettings(
                 100, 4, 2 + random.nextInt(60), 1 + random.nextInt(20_000), 1 + random.nextInt(4_000), Set.of());
-        quorum = new TestQuorum(seed, layout == Layout.FIVE ? 5 : 3, settings, 8 + random.nextInt(2_000));
-        if (layout == Layout.GROWING) {
+        quorum = new TestQuorum(
+                seed,
+                layout == Layout.FIVE || layout == Layout.FIVE_WITH_PROOFS ? 5 : 3,
+                settings,
+                8 + random.nextInt(2_000));
+        if (layout.isGrowing()) {
             quorum.prepareGrowth();
+        }
+        if (layout.hasProofs()) {
+            quorum.enableProofs();
         }
         nodeIds = quorum.listNodeIds();
         simulation = quorum.getSimulation();
@@ -67,13 +89,13 @@ final class FaultScenario {
         quorum.startStoppedVoters();
         submitRequests();
         int maxPauseExponent = 7 + random.nextInt(6);
-        int growthIndex = layout == Layout.GROWING ? random.nextInt(FAULT_COUNT / 2) : FAULT_COUNT;
+        int growthIndex = layout.isGrowing() ? random.nextInt(FAULT_COUNT / 2) : FAULT_COUNT;
         for (int index = 0; index < FAULT_COUNT; index++) {
             if (index >= growthIndex && quorum.findLeaderId() >= 0) {
                 quorum.requestGrowth(quorum.findLeaderId());
             }
             // Controllers with different configurations create no new cluster.
-            if (layout == Layout.GROWING && quorum.getHistory().getEntryCount() > 0 && random.nextInt(10) == 0) {
+            if (layout.isGrowing() && quorum.getHistory().getEntryCount() > 0 && random.nextInt(10) == 0) {
                 quorum.listAllInConfiguration(1 + random.nextInt(3));
             }
             simulation.runForMs(random.nextLong(1L << random.nextInt(maxPauseExponent)));
@@ -88,11 +110,14 @@ final class FaultScenario {
             checkProgressWithDeadVoters();
         }
         repairFaults();
-        if (layout == Layout.GROWING) {
+        if (layout.isGrowing()) {
             quorum.completeGrowth();
         }
         quorum.commitEntries(3, 0);
         quorum.awaitConvergence();
+        if (layout.hasProofs()) {
+            checkProcessRestartsWithDeadMinority();
+        }
         return quorum;
     }
 
@@ -121,7 +146,7 @@ final class FaultScenario {
         if (layout == Layout.THREE_OF_MIXED_VERSIONS && !node.isRunning()) {
             node.setMaxProtocolVersion(random.nextBoolean() ? FeatureVersion.V1 : FeatureVersion.V2);
         }
-        switch (random.nextInt(19)) {
+        switch (random.nextInt(layout.hasProofs() ? 27 : 19)) {
             case 0 -> node.kill();
             case 1 -> node.losePower();
             case 2 -> node.pause();
@@ -137,21 +162,21 @@ final class FaultScenario {
             case 12 -> nodeIds.forEach(id -> quorum.getNode(id).losePower());
             case 13, 14, 15 -> regressDisk(node);
             case 16 -> network.unblockAllLinks();
+            case 19, 20, 21, 22, 23 -> moveVoter(node);
+            case 24, 25, 26 -> restartProcess(nodeId);
             default -> quorum.startStoppedVoters();
         }
     }
 
     private void regressDisk(SimulatedNode node) {
         int nodeId = node.getNodeId();
-        if (!regressedIds.contains(nodeId) && regressedIds.size() == regressionLimit) {
+        if (!mayRegress(nodeId)) {
             return;
         }
         regressedIds.add(nodeId);
         node.losePower();
         SimulatedDisk.Snapshot backup = backups.get(nodeId);
-        if (backup != null
-                && (rolledBackId == nodeId || !regressedIds.contains(rolledBackId))
-                && random.nextBoolean()) {
+        if (backup != null && mayRollBack(nodeId) && random.nextBoolean()) {
             rolledBackId = nodeId;
             node.getDisk().restoreSnapshot(backup);
         } else if (random.nextBoolean()) {
@@ -160,6 +185,50 @@ final class FaultScenario {
             node.getDisk().flipRandomBit("raft/");
         }
         quorum.startVoter(nodeId);
+    }
+
+    private boolean mayRegress(int nodeId) {
+        return regressedIds.contains(nodeId) || regressedIds.size() < regressionLimit;
+    }
+
+    private boolean mayRollBack(int nodeId) {
+        return rolledBackId == nodeId || !regressedIds.contains(rolledBackId);
+    }
+
+    private void moveVoter(SimulatedNode node) {
+        int nodeId = node.getNodeId();
+        node.moveToOtherHost();
+        SimulatedDisk.Snapshot previous =
+                departureSnapshots.put(nodeId, node.getDisk().captureSnapshot());
+        if (previous != null && mayRegress(nodeId) && mayRollBack(nodeId) && random.nextBoolean()) {
+            regressedIds.add(nodeId);
+            rolledBackId = nodeId;
+            node.getDisk().restoreSnapshot(previous);
+        }
+        quorum.startVoter(nodeId);
+    }
+
+    private void restartProcess(int nodeId) {
+        quorum.getNode(nodeId).kill();
+        quorum.startVoter(nodeId);
+    }
+
+    /** The largest minority stays dead, while the processes of the others restart, first one and then all. */
+    private void checkProcessRestartsWithDeadMinority() {
+        // Ends the stalls of the disks.
+        simulation.runForMs(2_500);
+        List<Integer> liveIds = new ArrayList<>(nodeIds);
+        Collections.shuffle(liveIds, random);
+        while (2 * (liveIds.size() - 1) > nodeIds.size()) {
+            quorum.getNode(liveIds.removeLast()).losePower();
+        }
+        for (List<Integer> restartedIds : List.of(liveIds.subList(0, 1), liveIds)) {
+            restartedIds.forEach(this::restartProcess);
+            simulation.runForMs(random.nextInt(10));
+            restartProcess(restartedIds.getFirst());
+            quorum.commitEntries(1, 0);
+            quorum.awaitConvergence();
+        }
     }
 
     private void detectRecovery() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Schedules in which one clause of R13 decides the outcome. Each ends without faults and with a commit, so a lost entry
@@ -31,10 +32,52 @@ final class HazardScenario {
     private List<Integer> followerIds;
 
     HazardScenario(long seed, int voterCount) {
-        quorum = TestQuorum.startVoters(new TestQuorum(seed, voterCount, RaftSettings.DEFAULTS, 100));
+        this(createQuorum(seed, voterCount));
+    }
+
+    private HazardScenario(TestQuorum stoppedQuorum) {
+        quorum = TestQuorum.startVoters(stoppedQuorum);
         simulation = quorum.getSimulation();
         simulation.runForMs(500);
         identifyLeader();
+    }
+
+    static HazardScenario createWithProofs(long seed, int voterCount) {
+        return new HazardScenario(createQuorum(seed, voterCount).enableProofs());
+    }
+
+    private static TestQuorum createQuorum(long seed, int voterCount) {
+        return new TestQuorum(seed, voterCount, RaftSettings.DEFAULTS, 100);
+    }
+
+    /**
+     * A voter acknowledges an entry on its other host, and returns with the disk that matches the first host's proof files. It hears
+     * only the peers that lack the entry. A reboot during the move has erased the proof versions, so only the run IDs reveal it.
+     */
+    void returnOldDiskToPreviousHost() {
+        int movedId = followerIds.getFirst();
+        SimulatedNode moved = quorum.getNode(movedId);
+        moved.moveToOtherHost();
+        SimulatedDisk.Snapshot backup = moved.getDisk().captureSnapshot();
+        // Of five voters, the last does not learn of the run on the other host.
+        List<Integer> informedIds =
+                followerIds.size() == 2 ? quorum.listNodeIds() : quorum.getOtherIds(followerIds.getLast());
+        connectOnly(List.of(informedIds));
+        informedIds.forEach(id -> quorum.getNode(id).losePower());
+        quorum.startStoppedVoters();
+        simulation.runForMs(ELECTION_MS);
+        List<Integer> laggingIds = followerIds.subList(followerIds.size() / 2, followerIds.size());
+        connectOnly(List.of(quorum.listNodeIds().stream()
+                .filter(id -> !laggingIds.contains(id))
+                .toList()));
+        simulation.runForMs(ELECTION_MS);
+        quorum.commitEntries(1, 0);
+        moved.moveToOtherHost();
+        moved.getDisk().restoreSnapshot(backup);
+        connectOnly(
+                List.of(Stream.concat(Stream.of(movedId), laggingIds.stream()).toList()));
+        quorum.startStoppedVoters();
+        finishScenario();
     }
 
     /** The emptied voter hears of the entry from one peer, and of a candidate without it from two others. */

@@ -11,6 +11,7 @@ import io.epochlog.raft.common.QuorumConfig;
 import io.epochlog.raft.common.RaftModels;
 import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.RunIds;
 import io.epochlog.raft.common.Snapshot;
 import io.epochlog.raft.common.VoterId;
 import io.epochlog.raft.peer.Envelope;
@@ -93,7 +94,15 @@ class ParserFuzzTest {
                 false,
                 new UUID(1, 2),
                 new PeerMessage.CatchUpState(
-                        3, 3, true, false, MEMBERSHIP, true, true, ProofVersions.EMPTY.incrementVersion(1))));
+                        3,
+                        3,
+                        true,
+                        false,
+                        MEMBERSHIP,
+                        true,
+                        true,
+                        ProofVersions.EMPTY.incrementVersion(1),
+                        RunIds.EMPTY.addRun(1, 7))));
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 50_000; iteration++) {
             try {

@@ -50,7 +50,10 @@ enum QuorumMutation {
     COUNT_NON_VOTER_POSITION("timeoutMs", Patch.overrideResult("raft.LocalVoter#createStatus -> isVoter", true)),
     OLD_LOG_IN_RECOVERED_TERM(
             "conflicting state",
-            Patch.overrideResult("raft.CatchUpGuard#isCandidateEligible -> isOfLaterGeneration", false));
+            Patch.overrideResult("raft.CatchUpGuard#isCandidateEligible -> isOfLaterGeneration", false)),
+    IGNORE_RUNS_ON_OTHER_HOSTS(
+            "caught up at index",
+            Patch.replaceCall("raft.RunHistory#mergeRunIds -> invalidateProof", (code, _) -> code.pop()));
 
     final String expectedText;
     final List<Patch> patches;
@@ -74,6 +77,8 @@ enum QuorumMutation {
             case HIGHEST_REPORT -> new HazardScenario(seed, 5).loseLongestLogAfterReport();
             case COUNT_NON_VOTER_POSITION -> new HazardScenario(seed, 3).leaveHighestLogOnLearner();
             case OLD_LOG_IN_RECOVERED_TERM -> new HazardScenario(seed, 5).pauseRecoveredVoter();
+            case IGNORE_RUNS_ON_OTHER_HOSTS ->
+                HazardScenario.createWithProofs(seed, 5).returnOldDiskToPreviousHost();
         }
     }
 

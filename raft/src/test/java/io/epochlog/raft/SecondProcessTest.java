@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A second process starts under voter 3's ID, on another machine and an empty disk, while the first still runs. */
 class SecondProcessTest {
@@ -21,10 +21,12 @@ class SecondProcessTest {
     private final CommitHistory history = new CommitHistory(new UUID(0, 1));
     private final Map<Integer, TestVoter> votersByMachineId = new TreeMap<>();
     private Simulation simulation;
+    private int featureVersion;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5})
-    void servesThroughSecondProcessAndThenThroughFirstAgain(long seed) {
+    @CsvSource({"1, 1", "2, 1", "3, 1", "4, 1", "5, 1", "1, 4", "2, 4", "3, 4", "4, 4", "5, 4"})
+    void servesThroughSecondProcessAndThenThroughFirstAgain(long seed, int featureVersion) {
+        this.featureVersion = featureVersion;
         simulation = new Simulation(seed);
         simulation.addStepHook(LoggedErrors::failOnLoggedError);
         List.of(1, 2, 3).forEach(this::startVoter);
@@ -62,6 +64,7 @@ class SecondProcessTest {
                 new TestVoter(
                         history,
                         100,
+                        featureVersion,
                         listener -> RaftMetadataLog.start(runtime, endpoints, RaftSettings.DEFAULTS, listener)));
     }
 

@@ -1,6 +1,7 @@
 package io.epochlog.raft;
 
 import io.epochlog.raft.common.RaftSettings;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.testkit.SimulatedNode;
@@ -29,6 +30,7 @@ final class TestQuorum {
     private final Map<Integer, TestVoter> voters = new TreeMap<>();
     private final RaftSettings settings;
     private final int snapshotBytes;
+    private int featureVersion = FeatureVersion.V1;
 
     TestQuorum(long seed, int voterCount) {
         this(seed, voterCount, RaftSettings.DEFAULTS.withSnapshotIntervalEntries(20), 1_000);
@@ -55,6 +57,12 @@ final class TestQuorum {
         quorum.commitEntries(5, 0);
         quorum.awaitConvergence();
         return quorum;
+    }
+
+    /** Call before the first start. Every entry then has the feature version from which proofs are confirmed. */
+    TestQuorum enableProofs() {
+        featureVersion = FeatureVersion.V4;
+        return this;
     }
 
     Simulation getSimulation() {
@@ -128,6 +136,7 @@ final class TestQuorum {
                 new TestVoter(
                         history,
                         snapshotBytes,
+                        featureVersion,
                         listener -> RaftMetadataLog.start(runtime, configuredVoters, voterSettings, listener)));
     }
 

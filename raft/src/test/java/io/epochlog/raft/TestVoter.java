@@ -2,6 +2,7 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.FeatureVersion;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -13,6 +14,7 @@ import java.util.zip.CRC32C;
 final class TestVoter implements MetadataLog.Listener {
     private final CommitHistory history;
     private final int snapshotBytes;
+    private final int featureVersion;
     private final long committedIndexAtStart;
     private final MetadataLog log;
     private long appliedIndex;
@@ -21,9 +23,14 @@ final class TestVoter implements MetadataLog.Listener {
     private int nextSequence;
     private int confirmationCount;
 
-    TestVoter(CommitHistory history, int snapshotBytes, Function<MetadataLog.Listener, MetadataLog> starter) {
+    TestVoter(
+            CommitHistory history,
+            int snapshotBytes,
+            int featureVersion,
+            Function<MetadataLog.Listener, MetadataLog> starter) {
         this.history = history;
         this.snapshotBytes = snapshotBytes;
+        this.featureVersion = featureVersion;
         committedIndexAtStart = history.getLastIndex();
         log = starter.apply(this);
     }
@@ -102,6 +109,16 @@ final class TestVoter implements MetadataLog.Listener {
     public void handleDeactivation() {
         assertThat(isActive()).isTrue();
         activationId = 0;
+    }
+
+    @Override
+    public int getFeatureVersion() {
+        return appliedIndex > 0 ? featureVersion : FeatureVersion.V1;
+    }
+
+    @Override
+    public int readFormatVersion(ByteBuffer entry) {
+        return featureVersion;
     }
 
     @Override

@@ -52,4 +52,8 @@ public sealed interface FileRecord {
     /** The highest feature version of any entry, from 2 on. It is also the log file's format version, which stops an earlier release. */
     @WireTag(162)
     record Version(int featureVersion) implements FileRecord {}
+
+    /** R13: the known runs of all voters. Written from feature version 4. */
+    @WireTag(163)
+    record Runs(RunIds runIds) implements FileRecord {}
 }

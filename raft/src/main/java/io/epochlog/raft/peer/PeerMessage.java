@@ -4,6 +4,7 @@ import io.epochlog.raft.common.FileRecord;
 import io.epochlog.raft.common.LogPosition;
 import io.epochlog.raft.common.Membership;
 import io.epochlog.raft.common.ProofVersions;
+import io.epochlog.raft.common.RunIds;
 import io.epochlog.raft.common.SnapshotSlice;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
@@ -45,6 +46,10 @@ public sealed interface PeerMessage {
             return versions == null ? ProofVersions.EMPTY : versions;
         }
 
+        public @Nullable RunIds findRunIds() {
+            return catchUpState == null ? null : catchUpState.runIds();
+        }
+
         public int getFenceTerm() {
             return catchUpState == null ? 0 : catchUpState.fenceTerm();
         }
@@ -58,6 +63,7 @@ public sealed interface PeerMessage {
      * @param membership the last one in the sender's log, or the configured one if that log is empty
      * @param proven see {@code LogProof}
      * @param proofVersions null below protocol version 4
+     * @param runIds those that the sender has persisted; null below protocol version 4
      */
     record CatchUpState(
             int fenceTerm,
@@ -67,7 +73,8 @@ public sealed interface PeerMessage {
             Membership membership,
             boolean membershipDurable,
             @Since(4) boolean proven,
-            @Since(4) @Nullable ProofVersions proofVersions) {}
+            @Since(4) @Nullable ProofVersions proofVersions,
+            @Since(4) @Nullable RunIds runIds) {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}

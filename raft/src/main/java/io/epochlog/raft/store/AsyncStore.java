@@ -5,10 +5,12 @@ import io.epochlog.raft.common.ProofVersions;
 import io.epochlog.raft.common.QuorumConfig;
 import io.epochlog.raft.common.RaftModels;
 import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.RunIds;
 import io.epochlog.raft.common.Snapshot;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -40,6 +42,8 @@ public final class AsyncStore implements RaftStore {
     private final Disk disk;
     private final LogFile logFile;
     private final LogProof proof;
+    private final ProofFile runProofFile;
+    private final int localId;
     private final Metrics.Histogram syncDuration;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private List<DiskAction> nextBatch = new ArrayList<>();
@@ -55,6 +59,7 @@ public final class AsyncStore implements RaftStore {
     private boolean possiblyRestored;
     private boolean proven;
     private ProofVersions proofVersions = ProofVersions.EMPTY;
+    private RunProof runProof = new RunProof(RunIds.EMPTY, RunIds.NONE);
 
     public AsyncStore(NodeRuntime runtime, QuorumConfig config) {
         loop = runtime.loop();
@@ -63,6 +68,8 @@ public final class AsyncStore implements RaftStore {
         disk = runtime.disk();
         logFile = new LogFile(disk, config);
         proof = new LogProof(runtime.proofDirectory().openFile(LogProof.STORE_NAME), logFile);
+        runProofFile = runtime.proofDirectory().openFile(RunProof.STORE_NAME);
+        localId = config.localId();
         syncDuration = runtime.metrics().createHistogram("raft_sync_seconds", "Time to write and sync a batch");
     }
 
@@ -71,9 +78,11 @@ public final class AsyncStore implements RaftStore {
             RecoveredState state = logFile.recoverState();
             boolean matchesProof = proof.verifyLog(state);
             ProofVersions storedVersions = proof.getVersions();
+            RunProof storedRuns = RunProof.recoverProof(runProofFile, localId, logFile.getRunIds(), matchesProof);
             loop.execute(() -> {
                 proven = matchesProof;
                 proofVersions = storedVersions;
+                runProof = storedRuns;
                 term = state.term();
                 durableTerm = term;
                 possiblyRestored = state.possiblyRestored();
@@ -155,6 +164,20 @@ public final class AsyncStore implements RaftStore {
         if (!proofVersions.equals(value)) {
             proofVersions = value;
             queueWrite(() -> proof.setVersions(value));
+        }
+    }
+
+    public RunProof getRunProof() {
+        return runProof;
+    }
+
+    public void setRunProof(RunProof value) {
+        if (!runProof.equals(value)) {
+            runProof = value;
+            queueWrite(() -> {
+                value.writeTo(runProofFile);
+                logFile.appendRecord(new FileRecord.Runs(value.runIds()));
+            });
         }
     }
 

@@ -5,6 +5,7 @@ import io.epochlog.raft.common.LogPosition;
 import io.epochlog.raft.common.Membership;
 import io.epochlog.raft.common.QuorumConfig;
 import io.epochlog.raft.common.RecoveredState;
+import io.epochlog.raft.common.RunIds;
 import io.epochlog.raft.common.Snapshot;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
@@ -46,6 +47,7 @@ public final class LogFile {
     private int featureVersion = FeatureVersion.V1;
     private List<Integer> initialVoterIds;
     private boolean flagged = true;
+    private RunIds runIds = RunIds.EMPTY;
     private @Nullable UUID clusterId;
     private @Nullable RecordFile<FileRecord> file;
 
@@ -101,7 +103,7 @@ public final class LogFile {
         applyRecord(record);
         if (record instanceof FileRecord.Version) {
             rewriteFile();
-        } else {
+        } else if (!(record instanceof FileRecord.Runs) || canStoreRuns()) {
             Objects.requireNonNull(file).appendRecord(toStoredForm(record));
         }
     }
@@ -123,6 +125,10 @@ public final class LogFile {
         return term;
     }
 
+    RunIds getRunIds() {
+        return runIds;
+    }
+
     LogPosition getLastPosition() {
         return entries.isEmpty() ? base : entries.getLast().position();
     }
@@ -137,6 +143,10 @@ public final class LogFile {
 
     void clearRestore() {
         restoreMarker.clearRestore();
+    }
+
+    private boolean canStoreRuns() {
+        return featureVersion >= FeatureVersion.V4;
     }
 
     /** Without the log that named its three voters, a configuration of five does not tell which ones they were. */
@@ -166,6 +176,7 @@ public final class LogFile {
             case FileRecord.ClusterId cluster -> clusterId = cluster.clusterId();
             case FileRecord.Term current -> term = current.term();
             case FileRecord.Version version -> featureVersion = version.featureVersion();
+            case FileRecord.Runs runs -> runIds = runs.runIds();
             case FileRecord.CaughtUp _ -> flagged = false;
             case FileRecord.MembershipEntry entry ->
                 applyRecord(new FileRecord.Entry(entry.position(), null, entry.membership()));
@@ -210,6 +221,9 @@ public final class LogFile {
         records.add(new FileRecord.LogStart(config.localId(), initialVoterIds, base));
         if (featureVersion > FeatureVersion.V1) {
             records.add(new FileRecord.Version(featureVersion));
+        }
+        if (canStoreRuns()) {
+            records.add(new FileRecord.Runs(runIds));
         }
         if (!flagged) {
             records.add(new FileRecord.CaughtUp());

@@ -126,12 +126,17 @@ public final class ClusterControl {
 
     /** Has the effect of a reboot of a stopped broker's host. */
     public void deleteProofFile(int brokerId) throws IOException {
-        Path dataDirectory = fixture.getCluster().getDirectory().getDataDirectory(brokerId);
+        deleteProofFile(brokerId, "wal");
+    }
+
+    /** {@code storeName} is {@code wal} for a broker and {@code raft} for a controller. */
+    public void deleteProofFile(int nodeId, String storeName) throws IOException {
+        Path dataDirectory = fixture.getCluster().getDirectory().getDataDirectory(nodeId);
         UUID pathHash =
                 UUID.nameUUIDFromBytes(dataDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8));
         Files.delete(Path.of(
                 System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"),
                 "epochlog-" + Files.getAttribute(dataDirectory, "unix:uid"),
-                brokerId + "-" + pathHash + ".wal"));
+                nodeId + "-" + pathHash + "." + storeName));
     }
 }

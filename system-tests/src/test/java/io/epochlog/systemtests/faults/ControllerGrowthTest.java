@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.launcher.LocalCluster;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.systemtests.fixture.ClusterFixture;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -28,9 +29,13 @@ class ControllerGrowthTest {
     private long restartNanos;
 
     @Test
-    void namesDeadControllerThatTwoOthersWaitFor() {
+    void namesDeadControllerThatTwoOthersWaitFor() throws IOException {
         fixture.allowStoppedNodes();
-        restartAllExcept(Set.of(DEAD_CONTROLLER_ID));
+        killAllNodes();
+        for (int controllerId : List.of(1001, 1002)) {
+            control.deleteProofFile(controllerId, "raft");
+        }
+        startAllExcept(Set.of(DEAD_CONTROLLER_ID));
         assertThat(control.runCommand("cluster", "health", "--wait", "3s")
                         .assertExitCode(1)
                         .output())
@@ -76,7 +81,8 @@ class ControllerGrowthTest {
             // P5 bounds the election, which is possible once the brokers have registered. The whole restart has its own
             // limit.
             load.assertRecovery("restart without one controller and one broker", () -> {
-                restartAllExcept(Set.of(DEAD_CONTROLLER_ID, DEAD_BROKER_ID));
+                killAllNodes();
+                startAllExcept(Set.of(DEAD_CONTROLLER_ID, DEAD_BROKER_ID));
                 List.of(1, 2).forEach(control::waitForRegistration);
                 assertThat(Duration.ofNanos(System.nanoTime() - restartNanos).plus(VerifiedLoad.STALL_LIMIT))
                         .as("latest time from the restart until writes")
@@ -90,12 +96,18 @@ class ControllerGrowthTest {
         }
     }
 
-    private void restartAllExcept(Set<Integer> deadIds) {
-        List<Integer> nodeIds = fixture.getCluster().getSpec().listNodes().stream()
+    private List<Integer> listNodeIds() {
+        return fixture.getCluster().getSpec().listNodes().stream()
                 .map(NodeSpec::id)
                 .toList();
-        control.killTogether(nodeIds);
+    }
+
+    private void killAllNodes() {
+        control.killTogether(listNodeIds());
+    }
+
+    private void startAllExcept(Set<Integer> deadIds) {
         restartNanos = System.nanoTime();
-        nodeIds.stream().filter(id -> !deadIds.contains(id)).parallel().forEach(fixture.getCluster()::startNode);
+        listNodeIds().stream().filter(id -> !deadIds.contains(id)).parallel().forEach(fixture.getCluster()::startNode);
     }
 }
