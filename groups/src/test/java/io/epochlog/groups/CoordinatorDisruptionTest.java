@@ -2,6 +2,10 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.runtime.FeatureVersion;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.epochlog.groups.api.GroupSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +130,45 @@ class CoordinatorDisruptionTest {
         assertThat(listEmptyGroupIds()).containsExactly("departed");
         fixture.simulation.runForMs(28_000);
         assertThat(listEmptyGroupIds()).containsExactly("departed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesSessionTimeoutOnlyOfSilentClassicMember(boolean compactsLog) {
+        CoordinatorFixture smallFixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SMALL_LOG_SETTINGS);
+        smallFixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        OffsetClient auditClient =
+                new OffsetClient(smallFixture, "audit", "events", smallFixture.createTopic("events", 1));
+        List<ClassicMember> members = Stream.of("departed", "returned", "restarted")
+                .map(groupId -> {
+                    ClassicMember member = new ClassicMember(smallFixture, 9);
+                    member.groupId = groupId;
+                    member.instanceId = "host";
+                    smallFixture.awaitResponse(member.joinAndSync());
+                    return member;
+                })
+                .toList();
+        smallFixture.failOver();
+        smallFixture.simulation.runForMs(31_000);
+        assertThat(members.get(1).sendHeartbeat()).isEqualTo(Errors.NONE);
+        members.getLast().memberId = "";
+        smallFixture.awaitResponse(members.getLast().joinAndSync());
+        long silenceEndOffset = smallFixture.log.endOffset;
+        while (compactsLog && smallFixture.log.startOffset < silenceEndOffset) {
+            assertThat(auditClient.commitOffset(1, 0)).isEqualTo(Errors.NONE);
+        }
+        Supplier<List<String>> stableGroupIds = () -> smallFixture.listGroups().stream()
+                .filter(group -> group.groupState().equals("Stable"))
+                .map(ListedGroup::groupId)
+                .toList();
+
+        smallFixture.restartBroker();
+        smallFixture.simulation.runForMs(14_000);
+        assertThat(stableGroupIds.get()).hasSize(3);
+        smallFixture.simulation.runForMs(2_000);
+        assertThat(stableGroupIds.get()).containsExactlyInAnyOrder("returned", "restarted");
+        smallFixture.simulation.runForMs(28_000);
+        assertThat(stableGroupIds.get()).containsExactlyInAnyOrder("returned", "restarted");
     }
 
     private List<String> listEmptyGroupIds() {

@@ -55,6 +55,7 @@ public final class GroupMachine {
     private final ClassicMembership classicMembership;
     private final AssignmentAcknowledgements acknowledgements;
     private final SilentMembers silentMembers;
+    private final SilentClassicMembers silentClassicMembers;
     private final MembershipLog membershipLog;
     private long heapBytes;
     private long recentUpgradeEndMs = Long.MIN_VALUE;
@@ -79,7 +80,15 @@ public final class GroupMachine {
                     observeMembers();
                     handlingTimeout = false;
                 }));
-        scheduler.setKeyListener(membershipLog::observeTimer);
+        silentClassicMembers = new SilentClassicMembers(this, host, scheduler);
+        String sessionKeyPrefix = KafkaInternals.formatClassicSessionKey(groupId, "");
+        scheduler.setKeyListener(key -> {
+            if (key.startsWith(sessionKeyPrefix)) {
+                String memberId = key.substring(sessionKeyPrefix.length());
+                membershipLog.handleSessionChange(memberId);
+                silentClassicMembers.handleSessionChange(memberId);
+            }
+        });
         silentMembers = new SilentMembers(this, host, scheduler);
         stateMachine = context.getFactory().createShard(scheduler);
         manager = KafkaInternals.getGroupManager(stateMachine);
@@ -117,6 +126,7 @@ public final class GroupMachine {
             silentMembers.resumeTimeouts(context.getSettings().consumerSessionTimeoutMs());
         } else if (findGroup() instanceof ClassicGroup group) {
             classicMembership.recordLoad(group);
+            silentClassicMembers.resumeTimeouts(group);
             new ClassicOwnership(this, group).checkPartitionCounts();
         }
     }

@@ -1,6 +1,5 @@
 package io.epochlog.groups.group;
 
-import io.epochlog.groups.kafka.KafkaInternals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -23,12 +22,10 @@ final class MembershipLog {
 
     private final String groupId;
     private final Set<String> memberIds = new LinkedHashSet<>();
-    private final String sessionKeyPrefix;
     private final List<String> candidateIds = new ArrayList<>();
 
     MembershipLog(String groupId) {
         this.groupId = groupId;
-        sessionKeyPrefix = KafkaInternals.formatClassicSessionKey(groupId, "");
     }
 
     /** Notes the members that a load has found. */
@@ -53,10 +50,8 @@ final class MembershipLog {
     }
 
     /** A classic group writes no record for a join or departure, but changes that member's session timer. */
-    void observeTimer(String key) {
-        if (key.startsWith(sessionKeyPrefix)) {
-            candidateIds.add(key.substring(sessionKeyPrefix.length()));
-        }
+    void handleSessionChange(String memberId) {
+        candidateIds.add(memberId);
     }
 
     /**

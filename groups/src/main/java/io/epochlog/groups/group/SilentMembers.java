@@ -2,12 +2,11 @@ package io.epochlog.groups.group;
 
 import io.epochlog.groups.kafka.GroupScheduler;
 import io.epochlog.groups.log.LiveRecords;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentKey;
@@ -18,12 +17,6 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
  * field of the member's assignment, so that a further failover continues its session timeout. Confined to the group thread.
  */
 final class SilentMembers {
-    /** Kafka numbers its tags from 0. */
-    private static final int TAG = 10_000;
-
-    private static final int LOG_INTERVAL_MS = 10_000;
-    /** The time that every member has to find a new coordinator. Earlier releases do not remove the field. */
-    private static final int MIN_TIMEOUT_MS = 15_000;
     /** Each of Kafka's keys has a hyphen. */
     private static final String TIMER_KEY = "silence";
 
@@ -46,7 +39,7 @@ final class SilentMembers {
                 entriesByMemberId.put(key.memberId(), entry);
                 scheduler.restartTimer(
                         GroupMetadataManager.groupSessionTimeoutKey(key.groupId(), key.memberId()),
-                        Math.max(sessionTimeoutMs - readSilenceMs(entry), Math.min(sessionTimeoutMs, MIN_TIMEOUT_MS)));
+                        SilenceField.KIP848.computeRemainingTimeoutMs(getValue(entry), sessionTimeoutMs));
             }
         }
         scheduleLogging();
@@ -54,7 +47,7 @@ final class SilentMembers {
 
     void recordHeartbeat(String memberId) {
         LiveRecords.Entry entry = entriesByMemberId.remove(memberId);
-        if (entry != null && removeField(entry)) {
+        if (entry != null && SilenceField.KIP848.removeFrom(getValue(entry))) {
             host.getWriter().rewriteEntry(entry);
         }
     }
@@ -66,7 +59,7 @@ final class SilentMembers {
 
     private void scheduleLogging() {
         if (!entriesByMemberId.isEmpty()) {
-            scheduler.schedule(TIMER_KEY, LOG_INTERVAL_MS, TimeUnit.MILLISECONDS, false, () -> {
+            scheduler.schedule(TIMER_KEY, SilenceField.LOG_INTERVAL_MS, TimeUnit.MILLISECONDS, false, () -> {
                 entriesByMemberId.values().removeIf(LiveRecords.Entry::isSuperseded);
                 entriesByMemberId.values().forEach(this::logSilence);
                 scheduleLogging();
@@ -76,27 +69,11 @@ final class SilentMembers {
     }
 
     private void logSilence(LiveRecords.Entry entry) {
-        int silenceMs = readSilenceMs(entry) + LOG_INTERVAL_MS;
-        removeField(entry);
-        getFields(entry)
-                .add(new RawTaggedField(
-                        TAG,
-                        ByteBuffer.allocate(Integer.BYTES).putInt(silenceMs).array()));
+        SilenceField.KIP848.addInterval(getValue(entry));
         host.getWriter().rewriteEntry(entry);
     }
 
-    private static int readSilenceMs(LiveRecords.Entry entry) {
-        return getFields(entry).stream()
-                .filter(field -> field.tag() == TAG)
-                .mapToInt(field -> ByteBuffer.wrap(field.data()).getInt())
-                .sum();
-    }
-
-    private static boolean removeField(LiveRecords.Entry entry) {
-        return getFields(entry).removeIf(field -> field.tag() == TAG);
-    }
-
-    private static List<RawTaggedField> getFields(LiveRecords.Entry entry) {
-        return entry.getRecord().value().message().unknownTaggedFields();
+    private static Message getValue(LiveRecords.Entry entry) {
+        return entry.getRecord().value().message();
     }
 }

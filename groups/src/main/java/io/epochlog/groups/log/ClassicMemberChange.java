@@ -14,7 +14,9 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataValue.MemberMet
  */
 public record ClassicMemberChange(String groupId, String previousMemberId, MemberMetadata member) {
     private static final short KEY_TYPE = -502;
-    private static final short MEMBER_VERSION = 4;
+
+    /** The first version of Kafka's record with tagged fields. */
+    static final short MEMBER_VERSION = 4;
 
     static boolean isChangeKey(ByteBuffer key) {
         return key.getShort(key.position()) == KEY_TYPE;

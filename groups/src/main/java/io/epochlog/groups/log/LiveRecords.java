@@ -1,5 +1,6 @@
 package io.epochlog.groups.log;
 
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import io.epochlog.groups.common.MemberMemory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,7 +61,7 @@ public final class LiveRecords {
 
     /** A record that was live when it was listed. */
     public static final class Entry {
-        private final CoordinatorRecord record;
+        private CoordinatorRecord record;
         private int sizeBytes;
         private boolean superseded;
         private @Nullable Map<String, Integer> indexesByMemberId;
@@ -135,6 +136,10 @@ public final class LiveRecords {
         GroupMetadataValue value = entry.getClassicGroup();
         MemberMetadata previous = value.members().set(index, change.member());
         entry.getMemberIndexes().put(change.member().memberId(), index);
+        if (!change.member().unknownTaggedFields().isEmpty()) {
+            entry.record = CoordinatorRecord.record(
+                    entry.record.key(), new ApiMessageAndVersion(value, ClassicMemberChange.MEMBER_VERSION));
+        }
         if (change.previousMemberId().equals(value.leader())) {
             value.setLeader(change.member().memberId());
         }
