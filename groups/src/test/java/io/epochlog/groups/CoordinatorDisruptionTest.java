@@ -2,13 +2,12 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Supplier;
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.FeatureVersion;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.epochlog.groups.api.GroupSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -18,6 +17,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups stay intact and visible through a coordinator's pause, a failover and the limit on members' memory. */
 class CoordinatorDisruptionTest {

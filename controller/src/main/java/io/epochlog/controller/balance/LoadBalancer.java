@@ -47,6 +47,7 @@ public final class LoadBalancer {
     private final ControllerSettings.LeaderBalance settings;
     private final Map<BrokerIncarnation, LoadReport> reports = new LinkedHashMap<>();
     private final Map<Integer, History> historiesByBrokerId = new TreeMap<>();
+    private final BusyCoordinators busyCoordinators = new BusyCoordinators();
     private long windowIndex;
     private boolean balancing;
 
@@ -72,11 +73,17 @@ public final class LoadBalancer {
 
     /** Evaluates the reports of a window once, in the middle of the next one. */
     public void runRound(WriteBatch batch, long wallClockMs) {
+        if (settings.movesPerBroker() > 0) {
+            busyCoordinators
+                    .selectSuccessors(batch)
+                    .forEach((partitionId, brokerId) -> setFirstReplica(batch, partitionId, brokerId));
+        }
         long currentIndex = (wallClockMs - LoadReport.WINDOW_MS / 2) / LoadReport.WINDOW_MS;
         if (currentIndex == windowIndex) {
             return;
         }
         windowIndex = currentIndex;
+        busyCoordinators.recordReports(batch.getImage(), reports.values(), detector.getObservedMs());
         historiesByBrokerId.keySet().removeIf(brokerId -> batch.getImage().findBroker(brokerId) == null);
         if (windowIndex % WINDOWS_PER_BACKOFF_DECREASE == 0) {
             historiesByBrokerId
@@ -176,10 +183,7 @@ public final class LoadBalancer {
                     && reported.load() > 0
                     && source.equals(partition.leader())
                     && partition.replicas().getFirst() == sourceId
-                    && partition.targetReplicas().isEmpty()
-                    && partition.isEpochStarted()
-                    && !partition.hasOutdatedMember()
-                    && !batch.getState().isAwaitingBarrier(reported.partitionId())) {
+                    && canReorderReplicas(batch, reported.partitionId())) {
                 List<Integer> followerIds = LeaderElections.listCleanCandidates(batch.getImage(), partition).stream()
                         .map(BrokerIncarnation::brokerId)
                         .filter(brokerId -> brokerId != sourceId && settledIds.contains(brokerId))
@@ -197,15 +201,27 @@ public final class LoadBalancer {
                 : partition.leader().brokerId();
     }
 
-    /** The set of replicas stays the same, so a recovery may undo this, and it needs no barrier (R16). */
     private void changePreferredLeader(WriteBatch batch, PartitionId partitionId, int receiverId) {
-        PartitionState partition = batch.getPartition(partitionId);
-        List<Integer> replicas = new ArrayList<>(partition.replicas());
-        Collections.swap(replicas, 0, replicas.indexOf(receiverId));
-        batch.putPartition(
-                partitionId, PartitionTransitions.changeAssignment(partition, List.copyOf(replicas), List.of()));
+        setFirstReplica(batch, partitionId, receiverId);
         elections.moveLeadership(batch, partitionId, brokerId -> brokerId == receiverId);
         metrics.loadMoves.increment();
+    }
+
+    static boolean canReorderReplicas(WriteBatch batch, PartitionId partitionId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        return partition.targetReplicas().isEmpty()
+                && partition.isEpochStarted()
+                && !partition.hasOutdatedMember()
+                && !batch.getState().isAwaitingBarrier(partitionId);
+    }
+
+    /** The set of replicas stays the same, so a recovery may undo this, and it needs no barrier (R16). */
+    private static void setFirstReplica(WriteBatch batch, PartitionId partitionId, int brokerId) {
+        PartitionState partition = batch.getPartition(partitionId);
+        List<Integer> replicas = new ArrayList<>(partition.replicas());
+        Collections.swap(replicas, 0, replicas.indexOf(brokerId));
+        batch.putPartition(
+                partitionId, PartitionTransitions.changeAssignment(partition, List.copyOf(replicas), List.of()));
     }
 
     private static final class History {

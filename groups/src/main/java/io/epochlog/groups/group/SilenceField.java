@@ -25,7 +25,9 @@ record SilenceField(int tag) {
         int silenceMs = readSilenceMs(message) + LOG_INTERVAL_MS;
         removeFrom(message);
         message.unknownTaggedFields()
-                .add(new RawTaggedField(tag, ByteBuffer.allocate(Integer.BYTES).putInt(silenceMs).array()));
+                .add(new RawTaggedField(
+                        tag,
+                        ByteBuffer.allocate(Integer.BYTES).putInt(silenceMs).array()));
     }
 
     /** Returns whether {@code message} had the field. */

@@ -68,7 +68,9 @@ final class SilentClassicMembers {
     /** A member that waits for its JoinGroup response sends no heartbeats. */
     private void logSilence(ClassicGroup group, String memberId) {
         MemberMetadata member = findMember(memberId);
-        if (member == null || !group.hasMember(memberId) || group.member(memberId).isAwaitingJoin()) {
+        if (member == null
+                || !group.hasMember(memberId)
+                || group.member(memberId).isAwaitingJoin()) {
             handleSessionChange(memberId);
         } else if (machine.getTopics().getFeatureVersion() >= FeatureVersion.V4) {
             SilenceField.CLASSIC.addInterval(member);
