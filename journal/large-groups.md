@@ -29,7 +29,7 @@ and the changes were measured only together. Every run is listed.
 |---|---|---|---|
 | Static | Two brokers ran out of heap | 11.0 s, in which the coordinator moved; 2.5 s | 6.1 s after |
 | `cooperative-sticky` | 76.6 s; 90.8 s | 5.9 s; 4.6 s | 90.9 s before, 8.6 s after |
-| KIP-848, whose code did not change | 9.0 s | 6.3 s, with a p99 of 4.1 s | 14.9 s after |
+| KIP-848, whose code did not change | 9.0 s | 6.3 s; 5.8 s, with a p99 of 3.3 s | 15.6 s after |
 
 The CPU time is that of the last run, and includes 50 s of heartbeats and commits.
 
@@ -43,7 +43,7 @@ A restarted broker got its offsets partitions back, which interrupted a KIP-848 
 | Skip busy ones in the balancer | Not built: an election of preferred leaders would still move them, and the balance by load ignores brokers that lead for another |
 | Make the successor the first replica while the failed broker is down | Chosen, for a busy partition that is its successor's only one. An order that an operator sets among live brokers stays. A new controller knows no load until the next reports |
 
-In one run with static members, no member lost its coordinator at the broker's return; in one before the change, all 10,000 did.
+In one run with static members, no member lost its coordinator at the broker's return; in one with KIP-848 before the change, all 10,000 did.
 **The target of 2 s after a kill is missed** under the load above: members were without a coordinator for 3.6 s at p50, and for at most 8.0 s.
 The group threads used 1.6 s of CPU time in that step. The load of the log was not optimized.
 
