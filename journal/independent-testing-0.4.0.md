@@ -69,7 +69,7 @@ in the one case with a debug log, followed a batch that the client had numbered 
   counted above producer epoch 0, on the wrong assumption that KafkaJS never leaves it. They no longer count in a transaction (`TransactionPartitionHazardsTest`).
 - kafka-python's transactional calls hung after broker failures, so they have a timeout of 12 s. By its source, it drops the request if
   connecting to the coordinator raises an exception. With default settings and one killed broker, four of four producers logged that exception and hung.
-- On 15ae7c22, one librdkafka abort without a flush took 60 s after leader changes, until its batches timed out. This was not diagnosed.
+- On 15ae7c22, one librdkafka abort without a flush took 60 s after leader changes, until its batches timed out. See finding 10 below.
 - A transaction with an unknown outcome counts as committed if the final read has any of its records.
 - Groups may receive a record again. Only the Java readers compare whole values.
 - After a recreation, kafka-python can wait for its next metadata refresh, which that test shortens to 5 s.
@@ -80,3 +80,67 @@ in the one case with a debug log, followed a batch that the client had numbered 
 Real power loss and block-level snapshots: a reboot was a kill with deleted proof files, and an old disk was a file copy. 0.3.3 also passes the
 scenario with two old disks, so it does not show that the proofs are needed. Also untested: damaged or full disks, TLS, ACLs, several
 principals, proxies, systemd, five controllers, upgrades from before 0.3.3, and more than about 2,500 records a second.
+
+## Second round
+
+Another model repeated the check after the remaining fixes, with new scripts that are not in this repository either.
+
+### The main job with a killed broker
+
+`bench/run-target failover` ran on an otherwise idle virtual machine with 32 AMD EPYC cores, without the AOT cache: 1,149 stock Java clients,
+50,000 records a second, two cores per broker. Each run verified its 4.1 million records without a violation.
+Only one met the p99 limit of 100 ms, so the others exited with 1. Their worst windows were 5 to 25 s after the restart.
+
+| Commit | Longest stall, s | Worst window's p99, ms | CPU-seconds that the host withheld |
+|---|---|---|---|
+| a54ed20a | 1.46, 1.05, 0.88 | 231, 105, 149 | 209, 66, 8 |
+| c22d7b2d, alternating with the next row | 1.25, 0.99 | 159, 85 | 156, 8 |
+| 0.3.3 | 0.71, 0.98 | 122, 112 | 44, 5 |
+
+### Histories
+
+Java 4.4, confluent-kafka 2.14, kafka-python 2.3 and KafkaJS 2.2 wrote and read plain, transactional, compacted, expiring and protected topics, with
+the checks of the first table. That checker detected a loss, a duplicate, a skip, an aborted read, an early expiry, a decreasing offset and a missing
+latest value in a mutated history. `HistoryMain` ran beside it. Its stall limit was 60 s, because several nodes failed at once on seven overloaded cores,
+so these runs do not test P5. *Small files* means checkpoints of 1 MiB, segments of 64 KiB and a scrub every 20 s.
+
+| Commit | Faults | Acknowledged: four clients, `HistoryMain` | Result |
+|---|---|---|---|
+| 1df3362c | Kill, empty and old disk, isolation | 111,011; 145,000 | Passed |
+| 1df3362c | Recoveries, restored controllers, clock jumps, power loss | 134,858; 165,000 | Passed |
+| cd16fded | Small files, damaged and deleted files, paused clients, 16 kills | 209,896; 185,000 | Records correct; failed on a group stall |
+| cd16fded | Five controllers, reassignment, flaky and refused links, power loss | 137,697; 165,000 | Passed |
+| 87508e36 | Repeated power loss, with disks from before it or before a recovery | 240,009; 235,000 | Records correct; failed on a group stall |
+| 510f00b5, 4b2af690 | Small files, single faults, damage | 197,386; 165,000 and 162,876; 145,000 | Passed |
+| 3462f2c7, a1ab8b23 | Faults of several nodes and of controllers' disks | 160,289; 145,000 and 103,911; 145,000 | Passed |
+| 3462f2c7, three runs | Single faults, one run with small files and one with four brokers | 336,355; 1,160,004 | Passed |
+
+In both stalls, a KIP-848 member closed without its leave being logged, and expired up to 148 s later, because each further failover leaves it
+[at least 15 s](bug-leave-lost-in-failover.md). Three earlier histories on 15996f72 ended with an error in the checker. Checked afterwards, they had no loss or
+duplicate; in one, KafkaJS had not caught up when the run ended.
+
+| Other check | Commit | Result |
+|---|---|---|
+| Exactly-once Streams with default settings, ten broker kills and a killed instance | 15996f72, 4b2af690 | 351,500 and 367,200 outputs exact |
+| `bench --secure` at 4,500 records a second: kill, freeze, old and empty disk, replay | 87508e36 | 484,139 verified; longest stall 2.8 s |
+| Retention of 20 s with clocks up to 800 days ahead, through a reboot and a recovery | 15996f72 | No expiry before 20.1 s; up to 62 s late after the recovery |
+| Retention of 5 s on 1,200 partitions | 15996f72 | Expiry from 5.2 s; at most 8 s late around a kill |
+| Three full disks, then a size or time limit | 510f00b5, 4b2af690 | Writes resumed after about 6 s |
+| Two old disks with and without proofs, restored controllers, an abandoned disk, `cluster init` by mistake, `declare-lost`, no free inodes | 15996f72 to 4b2af690 | Passed |
+| Upgrade from 0.3.3, rollback and finalization under load | 1df3362c | Passed |
+| The unit's user, read-only paths and runtime directory, applied with `unshare` and `setpriv` | 3462f2c7 | Passed; finding 9 |
+| 23 recreations under faults, five groups | 1df3362c, 510f00b5 | None skipped; two other runs gave findings 6 and 11 |
+| Group listings of three clients under faults; 57 restarts of classic members | a1ab8b23, 515b33de | 2,363 complete, 62 errors, none incomplete; no record skipped |
+
+| | Finding | Outcome |
+|---|---|---|
+| 5 | `broker declare-stopped` always failed with an exception | Fixed in cb30ca02, and retested |
+| 6 | A group that was empty at a topic's deletion skipped the successor's records | Fixed in a02a500d, and retested |
+| 7 | `cluster health` named no remedy after all brokers had moved | Fixed in aed4d70e, and retested. A clean stop also needs the declaration, if the controllers stop first or at once |
+| 8 | With one full disk, `cluster health` reports a new idle topic as refusing writes, although it accepts them. 0.3.3 does not | Open on a91a569c |
+| 9 | `cluster recover` as root succeeds, and the service then cannot open its log | Open; `chown` repairs it |
+| 10 | librdkafka's abort waits 60 s if a batch in flight is retried, because it sends nothing in the state `BeginAbort` | A client defect; flush first |
+| 11 | KafkaJS rebalanced for over 100 s after its session expired across a recreation: its fetchers join concurrently | A client race, seen once. Not reproduced without a recreation |
+
+One suspicion was wrong: an earliest offset of -1001 is librdkafka's own value, which its admin client returned without an error while brokers were down.
+Still untested: real power loss, a running systemd, ACLs, proxies, and packet loss, for which the kernel had no `netem`.
