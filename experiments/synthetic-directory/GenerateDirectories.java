@@ -16,6 +16,6 @@ public final class GenerateDirectories {
                 Stream.of(arguments).skip(2).map(Path::of).map(FileDisk::lockDirectory).toList();
         int dayCount = Integer.parseInt(arguments[0]);
         int batchBytes = Integer.parseInt(arguments[1]);
-        new SyntheticLogs(dayCount, batchBytes, System.currentTimeMillis(), true).fillDirectories(disks);
+        new SyntheticLogs(dayCount, batchBytes, System.currentTimeMillis(), SyntheticLogs.Layout.SPARSE).fillDirectories(disks);
     }
 }

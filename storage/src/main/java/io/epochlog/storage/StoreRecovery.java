@@ -163,8 +163,7 @@ public final class StoreRecovery {
                 context,
                 loader.getCheckpoint(),
                 loader.getState(),
-                loader.getCache().getView(),
-                false);
+                loader.getCache().getView());
         job.writeLogs(
                 context.threads().getMaintenanceWorker(),
                 0,

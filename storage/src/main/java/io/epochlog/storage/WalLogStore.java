@@ -372,6 +372,10 @@ public final class WalLogStore implements LogStore {
                 "Logs whose compaction pass is due or running",
                 compactor::countPendingLogs);
         metrics.registerGauge(
+                "storage_expiry_pending_logs",
+                "Logs with expired segments that are not dropped yet",
+                journal.getExpiry()::countPendingLogs);
+        metrics.registerGauge(
                 "storage_disk_usable_bytes", "Free space after the last write", journal.getDiskSpace()::getUsableBytes);
         metrics.registerGauge(
                 "storage_disk_full", "1 while writes are refused for lack of space", () -> isDiskFull() ? 1 : 0);

@@ -155,8 +155,21 @@ public final class StoreFixture implements StorageListener {
         awaitCompletion(done -> store.beginIncarnation(CLUSTER_ID, ++incarnation, store.getDiskReport(), done));
     }
 
-    /** Checkpoints all changes so far, and waits for the deletion of unused files. */
+    /** Checkpoints all changes so far, drops the expired segments unless damage prevents it, and waits for the deletion of unused files. */
     public void forceCheckpoint() {
+        runCheckpoint();
+        for (long deletedCount = -1; countExpiringLogs() > 0 && deletedCount < getCount("deleted_files"); ) {
+            deletedCount = getCount("deleted_files");
+            runCheckpoint();
+        }
+    }
+
+    public long countExpiringLogs() {
+        return node.getMetrics().readGauge("storage_expiry_pending_logs");
+    }
+
+    /** Like {@link #forceCheckpoint}, without the further checkpoints that expired segments can need. */
+    public void runCheckpoint() {
         waitUntil(() -> !store.isBacklogged());
         store.getOrCreateLog(createPartitionId(-1));
         store.deleteLog(createPartitionId(-1));

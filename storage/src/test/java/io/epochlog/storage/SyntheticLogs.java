@@ -45,9 +45,9 @@ import java.util.stream.Collectors;
  *
  * @param batchBytes the size of a batch, which has one record per 1,000 bytes
  * @param endTimeMs the append time of the last batch
- * @param sparse false for a disk without holes, on which segment files stay empty and get no index
+ * @param layout which files have content
  */
-public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolean sparse) {
+public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, Layout layout) {
     private static final long BYTES_PER_SECOND = 50_000_000;
     private static final int RECORD_BYTES = 1_000;
     private static final int ENTRY_BYTES = 16 << 20;
@@ -55,6 +55,13 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
     private static final int MARK_COUNT = 16;
     private static final StorageSettings SETTINGS = StorageSettings.DEFAULTS;
     private static final SegmentPolicy POLICY = new SegmentPolicy(SETTINGS, FeatureVersion.V2);
+
+    /** Only {@code SPARSE} needs a disk with holes. Otherwise the segment files stay empty. */
+    public enum Layout {
+        WITHOUT_INDEXES,
+        WITH_INDEXES,
+        SPARSE
+    }
 
     /** Fills the topics with the most logs, equally on each of {@code disks}. */
     public void fillDirectories(List<? extends Disk> disks) throws IOException {
@@ -206,15 +213,17 @@ public record SyntheticLogs(int dayCount, int batchBytes, long endTimeMs, boolea
 
         private void writeFiles(Segment segment, SegmentIndex.Builder index) throws IOException {
             disk.createDirectories(DataDirectory.getPartitionDirectory(partitionId));
-            if (!shape.sparse()) {
+            if (shape.layout() == Layout.WITHOUT_INDEXES) {
                 disk.open(segment.getPath(partitionId)).close();
                 return;
             }
             try (DiskFile segmentFile = disk.open(segment.getPath(partitionId));
                     DiskFile indexFile = disk.open(segment.getIndexPath(partitionId))) {
-                // A broker takes a file that starts with a hole for a deleted one.
-                segmentFile.write(ByteBuffer.wrap(new byte[] {1}), 0);
-                segmentFile.write(ByteBuffer.allocate(1), segment.sizeBytes() - 1L);
+                if (shape.layout() == Layout.SPARSE) {
+                    // A broker takes a file that starts with a hole for a deleted one.
+                    segmentFile.write(ByteBuffer.wrap(new byte[] {1}), 0);
+                    segmentFile.write(ByteBuffer.allocate(1), segment.sizeBytes() - 1L);
+                }
                 index.writeTo(indexFile);
             }
         }

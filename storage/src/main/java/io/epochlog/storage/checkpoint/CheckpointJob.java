@@ -1,5 +1,6 @@
 package io.epochlog.storage.checkpoint;
 
+import io.epochlog.storage.log.PreparedDrop;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
@@ -38,7 +39,7 @@ public final class CheckpointJob {
     private final StoreContext context;
     private final Checkpoint previous;
     private final CacheView view;
-    private final boolean canRepairEvidence;
+    
     private final int featureVersion;
     private final long metadataIndex;
     private final @Nullable ActivationStamp activation;
@@ -62,14 +63,16 @@ public final class CheckpointJob {
         private final LogImage image;
         private final CachedBatches batches;
         private final @Nullable LogReplacement replacement;
-        private final boolean keepsExpiredSegments;
+        private final @Nullable PreparedDrop drop;
         private LogFlush.@Nullable Result result;
 
-        CapturedLog(LogState log) {
+        CapturedLog(LogState log, int featureVersion) {
             this.log = log;
             image = log.beginCheckpoint();
             replacement = log.takeReplacement();
-            keepsExpiredSegments = log.isRepairingProducers() && replacement == null;
+            PreparedDrop preparedDrop = log.takePreparedDrop(featureVersion);
+            // A repaired start snapshot takes precedence over one that is derived from the previous.
+            drop = replacement == null || replacement.prefix() == null ? preparedDrop : null;
             batches = log.getCachedBatches().shareFrom(image.storedLog().getEndOffset());
         }
 
@@ -93,10 +96,7 @@ public final class CheckpointJob {
         }
     }
 
-    /** {@code canRepairEvidence} is {@code RepairScheduler.canRepairEvidence}. */
-    public CheckpointJob(
-            StoreContext context, Checkpoint previous, StoreState state, CacheView view, boolean canRepairEvidence) {
-        this.canRepairEvidence = canRepairEvidence;
+    public CheckpointJob(StoreContext context, Checkpoint previous, StoreState state, CacheView view) {
         this.context = context;
         this.previous = previous;
         this.view = view;
@@ -110,7 +110,7 @@ public final class CheckpointJob {
             if (log.isDeleted()) {
                 deletedPartitions.add(log.getPartitionId());
             } else {
-                CapturedLog captured = new CapturedLog(log);
+                CapturedLog captured = new CapturedLog(log, featureVersion);
                 capturedLogs.add(captured);
                 batchBytes += captured.batches.getCumulativeBytes(captured.batches.getCount())
                         - captured.batches.getCumulativeBytes(0);
@@ -180,8 +180,7 @@ public final class CheckpointJob {
                     .writeFiles(
                             new SegmentAppender.Source(captured.batches, view, logPlan),
                             captured.replacement,
-                            captured.keepsExpiredSegments,
-                            canRepairEvidence);
+                            captured.drop);
         }
         writeBatch.submitWrites();
     }

@@ -1,5 +1,6 @@
 package io.epochlog.storage.checkpoint;
 
+import java.util.function.Consumer;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
@@ -38,26 +39,27 @@ public final class Checkpointer {
     private final CheckpointSchedule schedule;
     private final CheckpointWriter writer;
     private final FileCleanup cleanup;
-    private final ProducerMerger producerMerger;
+    private final Consumer<LogState> checkpointListener;
     private final BiConsumer<LogState, DamagedDataException> damageHandler;
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
     private final List<Runnable> nextCallbacks = new ArrayList<>();
-    private BooleanSupplier evidenceRepairCondition = () -> false;
+    
     private boolean running;
     private boolean cleanupDue;
     private @Nullable Timer cleanupTimer;
     private @Nullable CheckpointPacer pacer;
 
+    /** {@code checkpointListener} gets each log that a checkpoint has changed. */
     public Checkpointer(
             StoreContext context,
             StoreLoader loader,
             WalWriter wal,
             BiConsumer<LogState, DamagedDataException> damageHandler,
             ProducerFiles producerFiles,
-            ProducerMerger producerMerger)
+            Consumer<LogState> checkpointListener)
             throws IOException {
-        this.producerMerger = producerMerger;
+        this.checkpointListener = checkpointListener;
         this.context = context;
         this.wal = wal;
         this.damageHandler = damageHandler;
@@ -67,8 +69,6 @@ public final class Checkpointer {
         schedule = new CheckpointSchedule(context, loader, wal);
         writer = loader.createCheckpointWriter();
         cleanup = new FileCleanup(context, producerFiles::isCreatedByThisProcess);
-        // The previous process can have left their drop to its next checkpoint.
-        state.getLogs().stream().filter(LogState::hasExpiredSegment).forEach(state::markDirty);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }
@@ -76,11 +76,6 @@ public final class Checkpointer {
     /** Call once the {@link ChangedExtentSearch} is complete, which would take freed blocks for a restore. */
     public void enableCleanup() {
         context.threads().getMaintenanceThread().execute(cleanup::enableSteps);
-    }
-
-    /** While {@code condition} holds, expired segments stay for a repair if damage would cost evidence of their batches. */
-    public void setEvidenceRepairCondition(BooleanSupplier condition) {
-        evidenceRepairCondition = condition;
     }
 
     /** Returns the files of the last checkpoint, or none while the next is running, which can replace them. */
@@ -122,6 +117,11 @@ public final class Checkpointer {
         cleanupDue = true;
     }
 
+    /** Runs {@code callback} after the next checkpoint that starts, without requesting one. */
+    void awaitCheckpoint(Runnable callback) {
+        nextCallbacks.add(callback);
+    }
+
     /** Starts a checkpoint as soon as none is running, and runs {@code onComplete} after it. */
     public void requestCheckpoint(Runnable onComplete) {
         nextCallbacks.add(onComplete);
@@ -159,7 +159,7 @@ public final class Checkpointer {
         }
         long startNanos = context.loop().getMonotonicNanos();
         CheckpointJob job =
-                new CheckpointJob(context, checkpoint, state, cache.getView(), evidenceRepairCondition.getAsBoolean());
+                new CheckpointJob(context, checkpoint, state, cache.getView());
         DoubleSupplier dueFraction =
                 schedule.beginCheckpoint(job.getCapturedLogs().size());
         EventLoop writerThread = context.threads().getWriters().getFirst().thread();
@@ -190,12 +190,9 @@ public final class Checkpointer {
             captured.evictReplacedBatches();
             if (damage != null && unchanged) {
                 damageHandler.accept(log, damage);
-            } else if (damage == null && log.hasExpiredSegment()) {
-                state.markDirty(log);
-                requestCleanup();
             }
             logsInCache.add(log);
-            producerMerger.reviewLog(log);
+            checkpointListener.accept(log);
         }
         cache.setCheckpointedAddress(checkpoint.walCursor().address());
         wal.releaseFiles(checkpoint);

@@ -1,5 +1,6 @@
 package io.epochlog.storage.checkpoint;
 
+import io.epochlog.storage.log.PreparedDrop;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.MediaErrors;
@@ -36,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One log's part of a checkpoint: appends its cached batches to segments, drops expired segments and renews producer
- * snapshots. It writes only bytes that the previous checkpoint does not use, and the same ones when it is repeated.
+ * One log's part of a checkpoint: applies a {@link PreparedDrop}, appends its cached batches to segments and renews
+ * the recent producer snapshot. It writes only bytes that the previous checkpoint does not use, and the same ones when it is repeated.
  * Confined to one writer thread; blocks.
  */
 final class LogFlush {
@@ -101,12 +102,12 @@ final class LogFlush {
                 () -> nextFileId++);
     }
 
-    Result writeFiles(
-            SegmentAppender.Source source,
-            @Nullable LogReplacement replacement,
-            boolean keepsExpiredSegments,
-            boolean canRepairEvidence)
+    Result writeFiles(SegmentAppender.Source source, @Nullable LogReplacement replacement, @Nullable PreparedDrop drop)
             throws IOException {
+        if (drop != null) {
+            dropSegments(drop.snapshot());
+            drop.createdRuns().forEach(run -> unsyncedPaths.add(run.getPath(partitionId)));
+        }
         ByteBuffer installedState = log.startProducers().content();
         if (installedState != null) {
             ProducerSnapshot snapshot = writeSnapshot(log.start().offset(), installedState)
@@ -123,13 +124,6 @@ final class LogFlush {
         }
         if (replacement != null) {
             applyReplacement(replacement);
-        }
-        try {
-            if (!keepsExpiredSegments) {
-                dropExpiredSegments(findDropLimit(source), canRepairEvidence);
-            }
-        } catch (DamagedDataException e) {
-            damage = e;
         }
         unsyncedPaths.addAll(runWriter.getCreatedPaths());
         LogImage flushed = image.withContent(image.history(), log);
@@ -155,9 +149,10 @@ final class LogFlush {
                 || offset > image.highWatermark()) {
             return;
         }
-        ProducerSnapshot snapshot = convertSnapshot(
-                openStoredProducers().advanceSnapshot(offset, runWriter),
-                log.segments().getLast().indexEnd());
+        ProducerSnapshot snapshot = openStoredProducers().advanceSnapshot(offset, runWriter);
+        if (!runWriter.getPolicy().allowsSeveralRuns()) {
+            snapshot = snapshot.convertToSingleFile(log.segments().getLast().indexEnd());
+        }
         long remainingBatchCount = snapshot.offset() == offset ? 0 : log.recentBatchCount();
         log = new StoredLog(
                 log.start(), log.segments(), log.batchEpochs(), log.startProducers(), snapshot, remainingBatchCount);
@@ -178,8 +173,9 @@ final class LogFlush {
                     ? prefix.toProducerSnapshot()
                     : writeSnapshot(prefix.offset(), prefix.producerState())
                             .withDroppedTimestamps(prefix.droppedTimestamps());
-            dropSegments(addDroppedTimestamps(producers, openStoredProducers()));
-            dropRecentSnapshotIfDamaged();
+            dropSegments(openStoredProducers()
+                    .addDroppedTimestamps(producers, policy.featureVersion(), context.loop().getWallClockMs()));
+            log = openStoredProducers().dropRecentSnapshotIfDamaged();
         }
     }
 
@@ -198,68 +194,6 @@ final class LogFlush {
         }
         writeBatch.submitWrites();
         return segments;
-    }
-
-    /** Verifies only the runs that the start snapshot does not share. */
-    private void dropRecentSnapshotIfDamaged() {
-        List<ProducerRun> runs = new ArrayList<>(log.recentProducers().listRuns());
-        runs.removeAll(log.startProducers().listRuns());
-        try {
-            openStoredProducers().verifyRuns(runs);
-        } catch (DamagedDataException e) {
-            log = new StoredLog(
-                    log.start(),
-                    log.segments(),
-                    log.batchEpochs(),
-                    log.startProducers(),
-                    log.startProducers(),
-                    Integer.MAX_VALUE);
-        }
-    }
-
-    /** A drop reads batches for their digests, and new extents get their paths only after this checkpoint. The next drops the rest. */
-    private long findDropLimit(SegmentAppender.Source source) {
-        CachedBatches batches = source.batches();
-        int expiredCount = policy.featureVersion() >= FeatureVersion.V3 ? batches.findIndex(image.logStartOffset()) : 0;
-        for (int index = 0; index < expiredCount; index++) {
-            if (source.isReferenced(index)) {
-                return batches.getBaseOffset(index);
-            }
-        }
-        return image.logStartOffset();
-    }
-
-    private void dropExpiredSegments(long limitOffset, boolean canRepairEvidence)
-            throws IOException, DamagedDataException {
-        int droppedCount =
-                log.segments().size() - log.listSegmentsFrom(limitOffset).size();
-        if (droppedCount == 0) {
-            return;
-        }
-        long offset = log.segments().get(droppedCount - 1).endOffset();
-        submitWritesBelow(offset);
-        if (log.recentProducers().offset() <= offset) {
-            // Its runs become part of the start snapshot, which cannot be recomputed.
-            dropRecentSnapshotIfDamaged();
-        }
-        List<DamagedDataException> findings = new ArrayList<>();
-        StoredProducers stored = openStoredProducers().withEvidenceDamageListener(findings::add);
-        ProducerSnapshot snapshot = addDroppedTimestamps(
-                convertSnapshot(stored.advanceStartSnapshot(offset, runWriter), IndexCursor.START), stored);
-        if (canRepairEvidence && !findings.isEmpty()) {
-            // P4: the repair replaces these segments with the best snapshot that any replica offers, this one included.
-            throw findings.getFirst();
-        }
-        dropSegments(snapshot);
-    }
-
-    private ProducerSnapshot addDroppedTimestamps(ProducerSnapshot producers, StoredProducers stored) {
-        return producers.droppedTimestamps() != null
-                ? producers
-                : producers.withDroppedTimestamps(DroppedTimestamps.estimateIfUnknown(
-                        log.computeTimestampsBelow(producers.offset(), stored::findTimestampBound),
-                        policy.featureVersion(),
-                        context.loop().getWallClockMs()));
     }
 
     /** Drops the segments below the offset of {@code snapshot}, a segment boundary. */
@@ -379,22 +313,6 @@ final class LogFlush {
 
     private StoredProducers openStoredProducers() {
         return new StoredProducers(worker.segmentReader(), partitionId, log);
-    }
-
-    /** Returns {@code snapshot} in the form that the feature version persists. */
-    private ProducerSnapshot convertSnapshot(ProducerSnapshot snapshot, IndexCursor indexCursor) {
-        if (runWriter.getPolicy().allowsSeveralRuns()) {
-            return snapshot;
-        }
-        List<ProducerRun> runs = snapshot.runs();
-        return new ProducerSnapshot(
-                snapshot.offset(),
-                runs.isEmpty() ? 0 : runs.getFirst().fileId(),
-                runs.isEmpty() ? 0 : runs.getFirst().blockCount(),
-                indexCursor,
-                null,
-                List.of(),
-                null);
     }
 
     private ProducerSnapshot writeSnapshot(long offset, ByteBuffer content) throws IOException {

@@ -1,5 +1,7 @@
 package io.epochlog.storage.checkpoint;
 
+import java.util.stream.Stream;
+import java.util.List;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.common.DamagedDataException;
@@ -22,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Creates the producer files that are too large to write in a checkpoint. Such a file is durable before a WAL entry or a
+ * Creates the producer files that take too long to write in a checkpoint. Such a file is durable before a WAL entry or a
  * checkpoint names it, and its creator ends with {@link #deleteFile} or {@link #deleteFileIfUnused}. State thread only.
  */
 public final class ProducerFiles {
@@ -37,7 +39,7 @@ public final class ProducerFiles {
     private final long firstFileId;
     private final AtomicLong nextFileId;
 
-    /** Runs on the producer worker. The files that the log had at its submission exist until it ends. */
+    /** Runs on a disk thread. The files that the log had at its submission exist until it ends. */
     public interface Task<T> {
         T writeRuns(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException;
     }
@@ -84,16 +86,36 @@ public final class ProducerFiles {
             Function<T, @Nullable ProducerRun> fileOfResult,
             Consumer<T> onSuccess,
             Consumer<@Nullable DamagedDataException> onFailure) {
-        DiskThreads.Worker worker = context.threads().getProducerWorker();
+        Task<T> syncingTask = (reader, writer) -> {
+            T result = task.writeRuns(reader, writer);
+            ProducerRun file = fileOfResult.apply(result);
+            if (file != null) {
+                syncFile(file.getPath(partitionId));
+            }
+            return result;
+        };
+        executeTask(
+                context.threads().getProducerWorker(),
+                partitionId,
+                syncingTask,
+                result -> Stream.ofNullable(fileOfResult.apply(result)).toList(),
+                onSuccess,
+                onFailure);
+    }
+
+    /** Like {@link #writeInBackground}, on {@code worker} and without a sync. */
+    <T> void executeTask(
+            DiskThreads.Worker worker,
+            PartitionId partitionId,
+            Task<T> task,
+            Function<T, List<ProducerRun>> filesOfResult,
+            Consumer<T> onSuccess,
+            Consumer<@Nullable DamagedDataException> onFailure) {
         ProducerRunWriter writer = createWriter(partitionId);
         worker.thread().execute(() -> {
             try {
                 T result = task.writeRuns(worker.segmentReader(), writer);
-                ProducerRun file = fileOfResult.apply(result);
-                if (file != null) {
-                    syncFile(file.getPath(partitionId));
-                    writer.getCreatedPaths().remove(file.getPath(partitionId));
-                }
+                filesOfResult.apply(result).forEach(file -> writer.getCreatedPaths().remove(file.getPath(partitionId)));
                 context.loop().execute(() -> onSuccess.accept(result));
             } catch (DamagedDataException e) {
                 context.loop().execute(() -> onFailure.accept(e));

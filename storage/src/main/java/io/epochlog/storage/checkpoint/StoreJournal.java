@@ -45,6 +45,7 @@ public final class StoreJournal {
     private final QuarantineSpace quarantineSpace;
     private final ProducerFiles producerFiles;
     private final SnapshotExports exports;
+    private final SegmentExpiry expiry;
     private final WalVerifier walVerifier;
     private @Nullable StorageListener listener;
     private @Nullable BiConsumer<LogState, DamagedDataException> damageListener;
@@ -76,8 +77,13 @@ public final class StoreJournal {
                 loader.getWalReader().findLastAssignedAddress(loader.getWalEnd()));
         wal = new WalWriter(
                 context, cache, files, proof, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
-        checkpointer = new Checkpointer(
-                context, loader, wal, this::reportDamage, producerFiles, new ProducerMerger(context, this));
+        ProducerMerger merger = new ProducerMerger(context, this);
+        expiry = new SegmentExpiry(context, this);
+        checkpointer = new Checkpointer(context, loader, wal, this::reportDamage, producerFiles, log -> {
+            merger.reviewLog(log);
+            expiry.reviewLog(log);
+        });
+        state.getLogs().forEach(expiry::reviewLog);
     }
 
     public StoreState getState() {
@@ -110,6 +116,10 @@ public final class StoreJournal {
 
     public ProducerFiles getProducerFiles() {
         return producerFiles;
+    }
+
+    public SegmentExpiry getExpiry() {
+        return expiry;
     }
 
     public SnapshotExports getExports() {

@@ -17,6 +17,7 @@ public final class DiskThreads {
     private final EventLoop walThread;
     private final Worker maintenanceWorker;
     private final Worker producerWorker;
+    private final List<Worker> expiryWorkers = new ArrayList<>();
     private final List<Worker> writers = new ArrayList<>();
     private final List<Reader> readers = new ArrayList<>();
 
@@ -41,6 +42,7 @@ public final class DiskThreads {
             Worker worker = startWorker.apply("segment-reader-" + index);
             ReadQueue queue = new ReadQueue(worker.thread(), settings.retryDelayMs(), metrics.transientReadFailures);
             readers.add(new Reader(queue, worker.segmentReader()));
+            expiryWorkers.add(startWorker.apply("storage-expiry-" + index));
         }
     }
 
@@ -62,6 +64,11 @@ public final class DiskThreads {
         return producerWorker;
     }
 
+    /** Returns the workers that read expired segments before their drop. One task can take several seconds. */
+    public List<Worker> getExpiryWorkers() {
+        return expiryWorkers;
+    }
+
     public List<Worker> getWriters() {
         return writers;
     }
@@ -74,6 +81,10 @@ public final class DiskThreads {
     public void executeAfterReads(Runnable task) {
         Runnable chain = () ->
                 producerWorker.thread().execute(() -> getMaintenanceThread().execute(task));
+        for (Worker worker : expiryWorkers) {
+            Runnable next = chain;
+            chain = () -> worker.thread().execute(next);
+        }
         for (Reader reader : readers) {
             Runnable next = chain;
             chain = () -> reader.queue().executeAfterReads(next);

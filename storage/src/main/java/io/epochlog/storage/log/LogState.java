@@ -61,6 +61,7 @@ public final class LogState {
     private long replacementGeneration;
     private long replacementCount;
     private boolean repairingProducers;
+    private @Nullable PreparedDrop preparedDrop;
 
     /** The merged runs that the next checkpoint adopts, by their inputs. */
     private final Map<List<ProducerRun>, ProducerRun> producerMerges = new LinkedHashMap<>();
@@ -286,15 +287,26 @@ public final class LogState {
         return findLastMark(mark -> mark.appendTimeMs() <= maxTimeMs).appendTimeMs();
     }
 
-    /** Returns whether a checkpoint could delete a segment. */
+    /** Returns whether the first segment ends at or below the log start. */
     public boolean hasExpiredSegment() {
         return !storedLog.segments().isEmpty()
                 && storedLog.segments().getFirst().endOffset() <= logStartOffset;
     }
 
+    /** Returns the end of the last segment that ends at or below the log start, or else the start of the first. */
+    public RetentionMark getExpiredEnd() {
+        int count = storedLog.segments().size() - storedLog.listSegmentsFrom(logStartOffset).size();
+        return count == 0 ? storedLog.start() : storedLog.segments().get(count - 1).marks().getLast();
+    }
+
     /** Captures the log for a checkpoint. The image does not include the batches that are only cached. */
     public LogImage beginCheckpoint() {
         storedLog = applyProducerMerges();
+        if (preparedDrop != null) {
+            for (Map.Entry<List<ProducerRun>, ProducerRun> merge : producerMerges.entrySet()) {
+                preparedDrop = preparedDrop.replaceProducerRuns(merge.getKey(), merge.getValue());
+            }
+        }
         producerMerges.clear();
         dirty = false;
         lowestTruncation = null;
@@ -308,6 +320,24 @@ public final class LogState {
                 storedLog,
                 transactions == null ? null : transactions.createImage(highWatermark),
                 compaction.equals(CompactionState.NONE) ? null : compaction);
+    }
+
+    /** Offers {@code drop} to the next checkpoint. */
+    public void setPreparedDrop(PreparedDrop drop) {
+        preparedDrop = drop;
+    }
+
+    /** Call after {@link #beginCheckpoint}. Returns null if there is no drop, or if a later change has invalidated it. */
+    public @Nullable PreparedDrop takePreparedDrop(int featureVersion) {
+        PreparedDrop drop = preparedDrop;
+        preparedDrop = null;
+        return drop != null
+                        && !repairingProducers
+                        && drop.generation() == generation
+                        && drop.featureVersion() == featureVersion
+                        && drop.isApplicableTo(storedLog)
+                ? drop
+                : null;
     }
 
     public void addProducerMerge(List<ProducerRun> inputs, ProducerRun merged) {

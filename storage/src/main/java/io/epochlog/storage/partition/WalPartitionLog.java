@@ -250,9 +250,7 @@ public final class WalPartitionLog implements PartitionLog {
                 getHighWatermark(),
                 partitionId);
         applyEntry(new WalEntry.AdvanceLogStart(partitionId, offset, getHighWatermark()));
-        if (log.hasExpiredSegment()) {
-            journal.getCheckpointer().requestCleanup();
-        }
+        journal.getExpiry().reviewLog(log);
     }
 
     @Override

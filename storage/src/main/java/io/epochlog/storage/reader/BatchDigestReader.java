@@ -1,5 +1,15 @@
 package io.epochlog.storage.reader;
 
+import org.jspecify.annotations.Nullable;
+import io.epochlog.storage.segment.SegmentIndex;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.common.ReadResult;
+import java.util.function.Function;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.NavigableSet;
+import java.util.NavigableMap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.api.BatchCopy;
 import io.epochlog.storage.common.DamagedDataException;
@@ -20,27 +30,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds a {@link BatchDigest} to the batches of producer entries before their segments are dropped. The work for one snapshot
- * is bounded, and a retry of a batch without a digest fails. Confined to the thread of {@code reader}; blocks.
+ * Adds a {@link BatchDigest} to the batches of producer entries before their segments are dropped. It reads only the chunks
+ * that hold such a batch, each once. Confined to the thread of {@code reader}; blocks.
  */
 public final class BatchDigestReader {
     private static final Logger LOG = LoggerFactory.getLogger(BatchDigestReader.class);
-    private static final long MAX_DECODED_BYTES = 256 << 20;
-    private static final int MAX_READ_COUNT = 8_192;
 
-    /** A salvage reads its chunk block by block and searches it for a flipped bit, within a checkpoint. */
-    private static final int READS_PER_SALVAGE = 256;
+    /** A salvage reads its chunk block by block and searches it for a flipped bit. */
+    private static final int MAX_SALVAGE_COUNT = 32;
 
-    /** One read serves all small batches that follow each other. */
-    private static final int READ_BYTES = 32 << 10;
+    private static final int MAX_READ_BYTES = 1 << 20;
 
     private final SegmentReader reader;
     private final PartitionId partitionId;
     private final StoredLog log;
     private final Consumer<DamagedDataException> damageListener;
-    private ByteBuffer readBatches = ByteBuffer.allocate(0);
-    private int readCount;
-    private long decodedBytes;
+    private int salvageCount;
 
     public BatchDigestReader(
             SegmentReader reader,
@@ -53,63 +58,89 @@ public final class BatchDigestReader {
         this.log = log;
     }
 
-    /** Prefers each producer's last batch, and the producers that have been idle longest: the others have written again. */
+    /** Salvages prefer each producer's last batch, and the producers that have been idle longest. */
     void addDigests(Collection<ProducerEntry> entries) {
-        for (int age = 0; age < ProducerEntry.MAX_BATCH_COUNT && hasBudget(); age++) {
-            Map<Long, ProducerEntry> entriesByOffset = new TreeMap<>();
-            for (ProducerEntry entry : entries) {
-                List<ProducerBatch> batches = entry.listBatches().reversed();
-                if (age < batches.size()
-                        && batches.get(age).baseOffset() >= log.start().offset()) {
-                    entriesByOffset.put(batches.get(age).baseOffset(), entry);
-                }
+        NavigableMap<Long, ProducerEntry> entriesByOffset = new TreeMap<>();
+        entries.forEach(entry -> entry.listBatches().forEach(batch -> entriesByOffset.put(batch.baseOffset(), entry)));
+        NavigableMap<Long, ProducerEntry> unreadEntries = entriesByOffset.tailMap(log.start().offset(), true);
+        List<Map.Entry<Long, ProducerEntry>> damagedEntries = new ArrayList<>();
+        while (!unreadEntries.isEmpty()) {
+            long offset = unreadEntries.firstKey();
+            long endOffset = offset + 1;
+            try {
+                ReadResult.Batches result = readNextBatches(unreadEntries.navigableKeySet());
+                visitBatches(result.batches(), batch -> unreadEntries.get(BatchHeader.getBaseOffset(batch, 0)));
+                endOffset = Math.max(endOffset, BatchHeader.findEndOffset(result.batches()));
+                result.releaseBuffer();
+            } catch (DamagedDataException e) {
+                damageListener.accept(e);
+                LOG.debug("Cannot read offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
+                endOffset = Math.max(endOffset, findDamageEndOffset(offset));
+                unreadEntries.headMap(endOffset).forEach((key, entry) -> damagedEntries.add(Map.entry(key, entry)));
             }
-            entriesByOffset.entrySet().stream()
-                    .takeWhile(_ -> hasBudget())
-                    .forEachOrdered(entry -> addDigest(entry.getValue(), entry.getKey()));
+            unreadEntries.headMap(endOffset).clear();
         }
+        damagedEntries.stream()
+                .sorted(Comparator.comparing(damaged -> damaged.getKey() < damaged.getValue().getLastBaseOffset()))
+                .limit(MAX_SALVAGE_COUNT - salvageCount)
+                .forEachOrdered(damaged -> addSalvagedDigest(damaged.getValue(), damaged.getKey()));
     }
 
     /** Adds the digests of {@code batches} to those of {@code entriesByProducerId} that list them. */
     public void addCachedDigests(Map<Long, ProducerEntry> entriesByProducerId, ByteBuffer batches) {
+        visitBatches(batches, batch -> entriesByProducerId.get(BatchHeader.getProducerId(batch, 0)));
+    }
+
+    private void visitBatches(ByteBuffer batches, Function<ByteBuffer, @Nullable ProducerEntry> entryLookup) {
         for (int position = 0; position < batches.limit(); ) {
             ByteBuffer batch = batches.slice(position, BatchHeader.getBatchSize(batches, position));
             position += batch.limit();
-            ProducerEntry entry = entriesByProducerId.get(BatchHeader.getProducerId(batch, 0));
-            if (entry != null && decodedBytes < MAX_DECODED_BYTES) {
+            ProducerEntry entry = entryLookup.apply(batch);
+            if (entry != null) {
                 setDigest(entry, batch, false);
             }
         }
     }
 
-    private boolean hasBudget() {
-        return readCount < MAX_READ_COUNT && decodedBytes < MAX_DECODED_BYTES;
+    /**
+     * Reads from the first of {@code offsets}, through the consecutive chunks that each hold one of them. A batch in an extent
+     * needs its own read, so it is read alone.
+     */
+    private ReadResult.Batches readNextBatches(NavigableSet<Long> offsets) throws DamagedDataException {
+        long offset = offsets.first();
+        long lastOffset = offset;
+        for (SegmentIndex.Entry chunk : selectChunks(offset, MAX_READ_BYTES)) {
+            Long chunkOffset = offsets.lower(chunk.endOffset());
+            if (chunk.referenced() || chunkOffset == null || chunkOffset < chunk.baseOffset()) {
+                break;
+            }
+            lastOffset = chunkOffset;
+        }
+        return reader.readStampedBatches(partitionId, log, offset, lastOffset + 1, Integer.MAX_VALUE);
     }
 
-    private ByteBuffer readBatch(long offset) throws DamagedDataException {
-        while (readBatches.hasRemaining() && BatchHeader.getBaseOffset(readBatches, readBatches.position()) != offset) {
-            readBatches.position(
-                    readBatches.position() + BatchHeader.getBatchSize(readBatches, readBatches.position()));
-        }
-        if (!readBatches.hasRemaining()) {
-            readCount++;
-            readBatches = reader.readBatches(partitionId, log, offset, log.getEndOffset(), READ_BYTES);
-        }
-        return readBatches.slice(readBatches.position(), BatchHeader.getBatchSize(readBatches, readBatches.position()));
-    }
-
-    private void addDigest(ProducerEntry entry, long offset) {
+    /** A read that fails at {@code offset} also fails in the rest of its chunk, unless the chunk only has references. */
+    private long findDamageEndOffset(long offset) {
+        long segmentEndOffset = log.listSegmentsFrom(offset).getFirst().endOffset();
         try {
-            setDigest(entry, readBatch(offset), false);
+            SegmentIndex.Entry chunk = selectChunks(offset, 1).getFirst();
+            return chunk.referenced() ? offset + 1 : Math.min(chunk.endOffset(), segmentEndOffset);
         } catch (DamagedDataException e) {
-            damageListener.accept(e);
-            LOG.debug("Salvaging offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
-            readCount += READS_PER_SALVAGE;
-            addSalvagedDigest(entry, offset);
+            return Objects.requireNonNull(e.getRange()).endOffset();
+        }
+    }
+
+    private List<SegmentIndex.Entry> selectChunks(long offset, int maxBytes) throws DamagedDataException {
+        Segment segment = log.listSegmentsFrom(offset).getFirst();
+        try {
+            return reader.selectChunks(partitionId, segment, offset, segment.endOffset(), maxBytes);
+        } catch (DamagedDataException e) {
+            throw e.locateIn(segment.getOffsetRange(), offset, offset + 1);
         }
     }
 
     private void addSalvagedDigest(ProducerEntry entry, long offset) {
+        salvageCount++;
         ProducerBatch listed = entry.listBatches().stream()
                 .filter(batch -> batch.baseOffset() == offset)
                 .findFirst()
@@ -135,7 +166,7 @@ public final class BatchDigestReader {
         try (RecordCursor cursor = new RecordCursor(batch)) {
             entry.setDigest(
                     header.baseOffset(), BatchDigest.computeFrom(cursor, header).withCorrected(corrected));
-            decodedBytes += cursor.getPosition();
+            
         } catch (RecordFormatException e) {
             LOG.warn("Cannot decode offset={} of partition={}: {}", header.baseOffset(), partitionId, e.getMessage());
         }

@@ -1,5 +1,9 @@
 package io.epochlog.storage.reader;
 
+import io.epochlog.storage.producer.DroppedTimestamps;
+import io.epochlog.storage.segment.IndexCursor;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.common.DamagedDataException;
@@ -49,6 +53,16 @@ public record StoredProducers(
 
     /** Bounds the delay of a checkpoint, to the end of the current segment. */
     private static final int MAX_LARGE_RUNS_PER_FLUSH = 16;
+
+    private static final int MAX_SEGMENTS_PER_SNAPSHOT = 32;
+
+    /** The entries of a run whose digests are read together. */
+    private static final int ENTRIES_PER_DIGEST_PASS = 8_192;
+
+    /** A scan of the indexes ends after the segment with which it reaches either count. */
+    private record ScanLimit(long producerCount, int segmentCount) {
+        static final ScanLimit NONE = new ScanLimit(Long.MAX_VALUE, Integer.MAX_VALUE);
+    }
 
     /** A computation that can start from either snapshot. */
     private interface Query<T, E extends Exception> {
@@ -159,12 +173,14 @@ public record StoredProducers(
     }
 
     /**
-     * Writes the snapshot as of {@code offset}, the end of a segment. If very many producers have changed, the result is as
+     * Writes the snapshot as of {@code offset}, the end of a segment. After very many producers or segments, the result is as
      * of the end of an earlier segment.
      */
     public ProducerSnapshot advanceSnapshot(long offset, ProducerRunWriter writer)
             throws IOException, DamagedDataException {
-        ProducerSnapshot result = runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, false));
+        long maxProducerCount = (long) MAX_LARGE_RUNS_PER_FLUSH * writer.getPolicy().getLargeEntryCount();
+        ProducerSnapshot result =
+                runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, maxProducerCount, false));
         // Each checkpoint repeats the ID ranges in the manifest. A small run is cheap to read instead, and this
         // snapshot can
         // be recomputed.
@@ -177,18 +193,59 @@ public record StoredProducers(
         return ProducerSnapshot.createFrom(result.offset(), runs);
     }
 
-    /** Like {@link #advanceSnapshot}, for a snapshot that replaces the segments below {@code offset}. */
-    public ProducerSnapshot advanceStartSnapshot(long offset, ProducerRunWriter writer)
+    /** Like {@link #advanceSnapshot}, for a snapshot that replaces the segments below its offset. */
+    public ProducerSnapshot advanceStartSnapshot(long offset, ProducerRunWriter writer, long wallClockMs)
             throws IOException, DamagedDataException {
-        return runDigestQuery(
-                offset, writer, snapshot -> writeSnapshot(snapshot, offset, writer, storesDigests(writer)));
+        ProducerRunPolicy policy = writer.getPolicy();
+        // Each producer can cost five reads for its digests.
+        int maxProducerCount = policy.settings().producerSnapshotIntervalBatches();
+        // The runs of the recent snapshot can become part of the start snapshot, which cannot be recomputed.
+        StoredLog source = log.recentProducers().offset() <= offset ? dropRecentSnapshotIfDamaged() : log;
+        StoredProducers stored =
+                new StoredProducers(reader, partitionId, source, recentDamageListener, evidenceDamageListener);
+        ProducerSnapshot result = stored.runDigestQuery(
+                offset,
+                writer,
+                snapshot -> writeSnapshot(snapshot, offset, writer, maxProducerCount, storesDigests(writer)));
+        return addDroppedTimestamps(
+                policy.allowsSeveralRuns() ? result : result.convertToSingleFile(IndexCursor.START),
+                policy.featureVersion(),
+                wallClockMs);
+    }
+
+    /** Returns {@code snapshot} with the timestamp bounds of the batches below it, unless it has some. */
+    public ProducerSnapshot addDroppedTimestamps(ProducerSnapshot snapshot, int featureVersion, long wallClockMs) {
+        return snapshot.droppedTimestamps() != null
+                ? snapshot
+                : snapshot.withDroppedTimestamps(DroppedTimestamps.estimateIfUnknown(
+                        log.computeTimestampsBelow(snapshot.offset(), this::findTimestampBound),
+                        featureVersion,
+                        wallClockMs));
+    }
+
+    /** Returns the log, without its recent snapshot if a run is damaged that the start snapshot does not share. */
+    public StoredLog dropRecentSnapshotIfDamaged() {
+        List<ProducerRun> runs = new ArrayList<>(log.recentProducers().listRuns());
+        runs.removeAll(log.startProducers().listRuns());
+        try {
+            verifyRuns(runs);
+            return log;
+        } catch (DamagedDataException e) {
+            return new StoredLog(
+                    log.start(),
+                    log.segments(),
+                    log.batchEpochs(),
+                    log.startProducers(),
+                    log.startProducers(),
+                    Integer.MAX_VALUE);
+        }
     }
 
     /** Writes the state as of {@code offset}, a batch boundary, as one run; {@code overlay} covers any batches past the stored end. */
     public ProducerRun exportState(long offset, Collection<ProducerEntry> overlay, ProducerRunWriter writer)
             throws IOException, DamagedDataException {
         return runDigestQuery(offset, writer, snapshot -> {
-            PendingState state = collectChanges(snapshot, offset, writer, Integer.MAX_VALUE, storesDigests(writer));
+            PendingState state = collectChanges(snapshot, offset, writer, ScanLimit.NONE, storesDigests(writer));
             overlay.forEach(entry -> state.changes()
                     .computeIfAbsent(entry.getProducerId(), ProducerEntry::new)
                     .addEntry(entry));
@@ -228,10 +285,12 @@ public record StoredProducers(
     }
 
     private ProducerSnapshot writeSnapshot(
-            ProducerSnapshot base, long offset, ProducerRunWriter writer, boolean addsDigests)
+            ProducerSnapshot base, long offset, ProducerRunWriter writer, long maxProducerCount, boolean addsDigests)
             throws IOException, DamagedDataException {
-        int maxRunCount = writer.getPolicy().allowsSeveralRuns() ? MAX_LARGE_RUNS_PER_FLUSH : Integer.MAX_VALUE;
-        PendingState state = collectChanges(base, offset, writer, maxRunCount, addsDigests);
+        ScanLimit limit = writer.getPolicy().allowsSeveralRuns()
+                ? new ScanLimit(maxProducerCount, MAX_SEGMENTS_PER_SNAPSHOT)
+                : ScanLimit.NONE;
+        PendingState state = collectChanges(base, offset, writer, limit, addsDigests);
         return ProducerSnapshot.createFrom(
                 state.offset(), writer.addChanges(state.runs(), state.changes().values(), state.offset()));
     }
@@ -284,9 +343,9 @@ public record StoredProducers(
         }
     }
 
-    /** Moves the changes to a run whenever they fill a large one, and stops after the segment that fills {@code maxRunCount}. */
+    /** Moves the changes to a run whenever they fill a large one. */
     private PendingState collectChanges(
-            ProducerSnapshot snapshot, long endOffset, ProducerRunWriter writer, int maxRunCount, boolean addsDigests)
+            ProducerSnapshot snapshot, long endOffset, ProducerRunWriter writer, ScanLimit limit, boolean addsDigests)
             throws IOException, DamagedDataException {
         IndexReader indexReader = reader.getIndexReader();
         Map<Long, ProducerEntry> changes = new HashMap<>();
@@ -298,12 +357,13 @@ public record StoredProducers(
                 : _ -> {};
         List<ProducerRun> runs = addsDigests ? addDigestsToRecentRuns(snapshot, writer, digests) : snapshot.listRuns();
         long offset = snapshot.offset();
-        int runCount = 0;
+        long writtenCount = 0;
+        int segmentCount = 0;
         for (Segment segment : log.listSegmentsFrom(offset)) {
             if (segment.baseOffset() >= endOffset) {
                 break;
             }
-            if (runCount >= maxRunCount) {
+            if (segmentCount++ == limit.segmentCount() || writtenCount + changes.size() >= limit.producerCount()) {
                 digests.accept(changes.values());
                 return new PendingState(offset, runs, changes);
             }
@@ -314,8 +374,8 @@ public record StoredProducers(
                 if (changes.size() >= writer.getPolicy().getLargeEntryCount()) {
                     digests.accept(changes.values());
                     runs = writer.addChanges(runs, changes.values(), offset);
+                    writtenCount += changes.size();
                     changes.clear();
-                    runCount++;
                 }
             }
         }
@@ -334,12 +394,16 @@ public record StoredProducers(
                 continue;
             }
             ProducerCursor source = new ProducerRunCursor(reader.getDisk(), partitionId, run);
+            Deque<ProducerEntry> completedEntries = new ArrayDeque<>();
             ProducerCursor entries = () -> {
-                ProducerEntry entry = source.readEntry();
-                if (entry != null) {
-                    digests.accept(List.of(entry));
+                if (completedEntries.isEmpty()) {
+                    for (ProducerEntry entry = source.readEntry(); entry != null; ) {
+                        completedEntries.add(entry);
+                        entry = completedEntries.size() < ENTRIES_PER_DIGEST_PASS ? source.readEntry() : null;
+                    }
+                    digests.accept(completedEntries);
                 }
-                return entry;
+                return completedEntries.poll();
             };
             runs.add(writer.writeRun(entries, run.offset(), 0));
         }

@@ -241,6 +241,7 @@ final class LogRepair {
                         : Math.max(offset, log.getHighWatermark());
                 context.journal().applyEntry(new WalEntry.AdvanceLogStart(log.getPartitionId(), offset, highWatermark));
                 context.journal().getCheckpointer().requestCleanup();
+                context.journal().getExpiry().reviewLog(log);
                 return true;
             }
         }

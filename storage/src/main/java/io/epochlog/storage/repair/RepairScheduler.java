@@ -54,7 +54,7 @@ public final class RepairScheduler {
     public void startRepairs(RepairPeers peers, Runnable listener) {
         context = new RepairContext(store, journal, new LocalRepairSource(store, journal, this), peers);
         changeListener = listener;
-        journal.getCheckpointer().setEvidenceRepairCondition(this::canRepairEvidence);
+        journal.getExpiry().setEvidenceRepairCondition(this::canRepairEvidence);
         scheduleReview(0);
     }
 
@@ -240,11 +240,6 @@ public final class RepairScheduler {
         if (brokerIds == null
                 || !journal.isRangeRepairEnabled()
                 || journal.getDiskSpace().isDiskFull()) {
-            if (!canRepairEvidence() && log.hasExpiredSegment()) {
-                // Their drop may have waited for this repair.
-                journal.getState().markDirty(log);
-                journal.getCheckpointer().requestCleanup();
-            }
             damage.scheduleRepair(store.loop().getMonotonicMs(), false);
             return;
         }

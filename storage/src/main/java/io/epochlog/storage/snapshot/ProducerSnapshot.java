@@ -41,6 +41,18 @@ public record ProducerSnapshot(
         return new ProducerSnapshot(offset, fileId, blockCount, indexCursor, content, runs, timestamps);
     }
 
+    /** Returns this snapshot, which has at most one run, in the form that feature version 1 persists. */
+    public ProducerSnapshot convertToSingleFile(IndexCursor newIndexCursor) {
+        return new ProducerSnapshot(
+                offset,
+                runs.isEmpty() ? 0 : runs.getFirst().fileId(),
+                runs.isEmpty() ? 0 : runs.getFirst().blockCount(),
+                newIndexCursor,
+                null,
+                List.of(),
+                null);
+    }
+
     public List<ProducerRun> listRuns() {
         return blockCount == 0
                 ? runs

@@ -106,8 +106,9 @@ class ProducerStateTest {
         assertThat(log.findRetentionOffset(fixture.node.getWallClockMs(), dayMs, -1))
                 .isEqualTo(11);
         log.advanceLogStart(11);
-        fixture.evictCache();
+        fixture.forceCheckpoint();
         assertThat(fixture.listFiles(".segment")).isEmpty();
+        fixture.restartAfterPowerLoss();
         assertThat(checkSequence(0, 1)).isEqualTo(new SequenceCheck.Duplicate(10));
     }
 
