@@ -6,8 +6,10 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of one Fetch response that are not cached. It reserves their memory once, so it never waits while it
- * holds some, and then reads in rounds, each within the space that the previous rounds left. Confined to the state thread.
+ * holds some, and then reads in rounds, each within the space that the previous rounds left. It can outlive
+ * its request, so that the next one for the same positions gets its results. Confined to the state thread.
  */
 final class ColdReader {
     private static final int MAX_READS_PER_ROUND = 16;
@@ -33,6 +36,7 @@ final class ColdReader {
     private final int maxBytes;
     private final int reservedBytes;
     private final Runnable onCompletion;
+    private final Map<FetchCursor.ReadKey, CompletedRead> completedReads = new HashMap<>();
     private MemoryAccount.@Nullable Reservation reservation;
     private long heldBytes;
 
@@ -41,9 +45,14 @@ final class ColdReader {
 
     private int readCount;
     private boolean responseFull;
+    private boolean completed;
     private boolean closed;
 
-    /** {@code onCompletion} runs once the first of the {@code cursors} hold up to {@code responseBytes}, or one batch. */
+    /** {@code aborts} is null after a failure. */
+    private record CompletedRead(
+            ReadResult result, @Nullable List<TransactionRange> aborts) {}
+
+    /** {@code onCompletion} runs once up to {@code responseBytes}, or one batch, are read for the first of the {@code cursors}. */
     ColdReader(
             MemoryAccount account,
             ReplayThrottle throttle,
@@ -67,6 +76,29 @@ final class ColdReader {
         reservation = account.reserveBytes(reservedBytes, _ -> throttle.executeWhenAllowed(this::startRound));
     }
 
+    boolean isCompleted() {
+        return completed;
+    }
+
+    /** Passes the results to those of {@code pendingCursors} that ask for the same read. Returns whether there were any. */
+    boolean deliverResults(List<FetchCursor> pendingCursors) {
+        boolean delivered = false;
+        for (FetchCursor cursor : pendingCursors) {
+            CompletedRead read = completedReads.remove(cursor.findReadKey());
+            if (read == null) {
+                continue;
+            }
+            delivered = true;
+            if (read.aborts() == null) {
+                // The data is damaged or unreadable, or the log has changed. The consumer's retry finds out which.
+                cursor.setError(Errors.KAFKA_STORAGE_ERROR);
+            } else {
+                cursor.holdRead(read.result(), read.aborts());
+            }
+        }
+        return delivered;
+    }
+
     /** Frees the memory, once no read is in progress. Results that arrive later are dropped. */
     void closeReader() {
         closed = true;
@@ -86,8 +118,9 @@ final class ColdReader {
                 && readCount < maxReadCount
                 && 2 * (heldBytes + requestedBytes) < maxBytes) {
             FetchCursor cursor = cursors.next();
-            PartitionLog log = cursor.findReadableLog();
-            if (log != null) {
+            FetchCursor.ReadKey key = cursor.findReadKey();
+            if (key != null) {
+                PartitionLog log = key.leader().getLog();
                 int readBytes = (int) Math.min(cursor.getMaxBytes(), maxBytes - heldBytes - requestedBytes);
                 readCount++;
                 requestedBytes += readBytes;
@@ -99,51 +132,47 @@ final class ColdReader {
                                 cursor.getOffset(),
                                 cursor.getEndOffset(log),
                                 readBytes,
-                                result -> findAborts(cursor, log, result, aborts -> {
+                                result -> findAborts(key, result, aborts -> {
                                     readCount--;
                                     requestedBytes -= readBytes;
                                     throttle.chargeBytes(Math.max(
                                                     0,
                                                     result.getBatchesOrEmpty().remaining() - newBytes)
                                             - readBytes);
-                                    handleResult(cursor, result, aborts);
+                                    handleResult(cursor, key, result, aborts);
                                 }));
             }
         }
         if (readCount == 0) {
+            completed = true;
             onCompletion.run();
         }
     }
 
     /** Finds the aborted transactions that the consumer must skip. The callback gets null after a failure. */
     private static void findAborts(
-            FetchCursor cursor,
-            PartitionLog log,
-            ReadResult result,
-            Consumer<@Nullable List<TransactionRange>> callback) {
-        if (cursor.isReadCommitted() && result instanceof ReadResult.Batches read) {
-            log.getTransactions().findAborts(read.batches(), callback);
+            FetchCursor.ReadKey key, ReadResult result, Consumer<@Nullable List<TransactionRange>> callback) {
+        if (key.readCommitted() && result instanceof ReadResult.Batches read) {
+            key.leader().getLog().getTransactions().findAborts(read.batches(), callback);
         } else {
             callback.accept(List.of());
         }
     }
 
-    private void handleResult(FetchCursor cursor, ReadResult result, @Nullable List<TransactionRange> aborts) {
+    private void handleResult(
+            FetchCursor cursor, FetchCursor.ReadKey key, ReadResult result, @Nullable List<TransactionRange> aborts) {
         ByteBuffer batches = result.getBatchesOrEmpty();
         if (closed) {
             closeReader();
             return;
         }
-        if (cursor.findServingLeader() != null) {
-            if (!batches.hasRemaining() || aborts == null) {
-                // Retention overtook the read, or the data is damaged. The consumer's retry finds out which.
-                cursor.setError(Errors.KAFKA_STORAGE_ERROR);
-            } else if (heldBytes == 0 || cursor.equals(firstCursor) || heldBytes + batches.remaining() <= maxBytes) {
-                heldBytes += batches.remaining();
-                cursor.holdRead(result, aborts);
-            } else {
-                responseFull = true;
-            }
+        if (!batches.hasRemaining() || aborts == null) {
+            completedReads.put(key, new CompletedRead(result, null));
+        } else if (heldBytes == 0 || cursor.equals(firstCursor) || heldBytes + batches.remaining() <= maxBytes) {
+            heldBytes += batches.remaining();
+            completedReads.put(key, new CompletedRead(result, aborts));
+        } else {
+            responseFull = true;
         }
         if (readCount == 0) {
             startRound();

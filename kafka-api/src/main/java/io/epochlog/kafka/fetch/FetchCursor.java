@@ -66,6 +66,9 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     boolean pending;
 
+    /** All that the result of a disk read depends on. */
+    record ReadKey(PartitionLeader leader, long offset, int maxBytes, boolean readCommitted) {}
+
     /** Gets the events that can change a cursor's result, also between requests. */
     interface Listener {
         void handleCommit(FetchCursor cursor, PartitionLeader leader);
@@ -113,10 +116,6 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     int getMaxBytes() {
         return maxBytes;
-    }
-
-    boolean isReadCommitted() {
-        return readCommitted;
     }
 
     /** Returns the offset below which this consumer may read {@code log}. */
@@ -211,6 +210,14 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         PartitionLog log = servingLeader.getLog();
         long offset = getOffset();
         return offset >= log.getLogStartOffset() && offset < getEndOffset(log) ? log : null;
+    }
+
+    /** Returns null unless {@link #findReadableLog} returns a log. */
+    @Nullable
+    ReadKey findReadKey() {
+        return findReadableLog() == null
+                ? null
+                : new ReadKey(Objects.requireNonNull(leader), getOffset(), maxBytes, readCommitted);
     }
 
     /** Returns the size of the readable batches. Those that have left the cache count as {@code sufficientBytes}: they are overdue. */

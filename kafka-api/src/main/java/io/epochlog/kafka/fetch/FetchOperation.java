@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class FetchOperation implements ConsumerState.FetchState, FetchCursor.Listener {
     private static final long MAX_WAIT_MS = 30_000;
 
+    /** The default maximum wait. A request with a shorter one still waits this long for a disk read, since it expects records. */
+    private static final long MIN_READ_WAIT_MS = 500;
+
     /**
      * A consumer that looked up a position is about to add a partition to its requests, as after a failover, and cannot
      * until its long poll returns. For this long after a lookup, polls last {@link #WAIT_AFTER_LOOKUP_MS} at most.
@@ -42,6 +45,7 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
     private final Runnable wakeUpTask;
     private final Runnable responseBuilder = this::buildResponse;
     private @Nullable Exchange exchange;
+    private long readDeadlineMs;
     private int maxWaitMs;
     private int minBytes;
     private int maxBytes;
@@ -60,7 +64,8 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
         Runnable enqueueTask = this::enqueueResponse;
         session = new FetchSession(context, this);
         longPoll = new LongPoll(context, enqueueTask);
-        selector = new RecordSelector(context.budget().diskReads(), handler.getReplayThrottle(), enqueueTask);
+        selector = new RecordSelector(
+                context.getLoop(), context.budget().diskReads(), handler.getReplayThrottle(), enqueueTask);
         reservation = new ResponseReservation(context, enqueueTask);
         wakeUpTask = () -> {
             longPoll.endWait();
@@ -73,6 +78,7 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
         retryAfterRedirect = redirectedVersion == newExchange.getVersion() && request.getSessionEpoch() <= 0;
         redirectedVersion = -1;
         maxWaitMs = request.getMaxWaitMs();
+        readDeadlineMs = context.getLoop().getEventMs() + Math.clamp(maxWaitMs, MIN_READ_WAIT_MS, MAX_WAIT_MS);
         minBytes = request.getMinBytes();
         maxBytes = Math.clamp(request.getMaxBytes(), 1, context.settings().maxFetchBytes());
         Errors sessionError = session.applyRequest(request);
@@ -205,7 +211,9 @@ final class FetchOperation implements ConsumerState.FetchState, FetchCursor.List
                 connection.limitToFetchQuota(
                         grantedBytes > 0
                                 ? (int) Math.min(grantedBytes, maxBytes)
-                                : context.budget().limitFetchBytes(maxBytes)));
+                                : context.budget().limitFetchBytes(maxBytes)),
+                // The reservation ends with this request, and the next would have to wait for another.
+                grantedBytes > 0 ? RecordSelector.NO_DEADLINE : readDeadlineMs);
         if (recordBytes == RecordSelector.READING) {
             return;
         }

@@ -1,7 +1,9 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Prefetchable;
+import io.epochlog.runtime.Timer;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,29 +12,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the committed records of one connection's Fetch responses, up to a size but at least one batch. It starts at
  * the first partition that the previous response had no space for, so that none starves. Confined to the state thread.
+ *
+ * <p>A request waits for disk reads only until its deadline, and leaves them to the next. If a client's timeout ended the wait
+ * instead, a long queue would serve only clients that are about to disconnect and join its end again.
  */
 final class RecordSelector implements Prefetchable {
-    /** The result of {@link #selectRecords} when it has started disk reads. */
+    /** The result of {@link #selectRecords} when it waits for disk reads. */
     static final int READING = -1;
+
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    /** How long completed reads keep their memory without a request. */
+    private static final long IDLE_TIMEOUT_MS = 2_000;
+
+    private final EventLoop loop;
 
     private final MemoryAccount diskReads;
     private final ReplayThrottle throttle;
-    private final Runnable onReadCompletion;
+    private final Runnable onWaitEnd;
     private @Nullable FetchCursor resumeCursor;
     private @Nullable FetchCursor previousResumeCursor;
     private @Nullable ColdReader coldReader;
 
-    RecordSelector(MemoryAccount diskReads, ReplayThrottle throttle, Runnable onReadCompletion) {
+    /** The deadline of the waiting request, or else the idle timeout. */
+    private @Nullable Timer timer;
+
+    private boolean waiting;
+
+    /** Whether {@link #coldReader} was started for an earlier request. */
+    private boolean readerInherited;
+
+    RecordSelector(EventLoop loop, MemoryAccount diskReads, ReplayThrottle throttle, Runnable onWaitEnd) {
+        this.loop = loop;
         this.diskReads = diskReads;
         this.throttle = throttle;
-        this.onReadCompletion = onReadCompletion;
+        this.onWaitEnd = onWaitEnd;
     }
 
     /**
      * Returns the size of the records that {@code cursors} now stand for, which must be written before the log changes.
-     * After {@link #READING}, the caller repeats the call once {@code onReadCompletion} has run.
+     * After {@link #READING}, the caller repeats the call once {@code onWaitEnd} has run, which is by {@code deadlineMs}.
      */
-    long selectRecords(List<FetchCursor> cursors, int maxBytes) {
+    long selectRecords(List<FetchCursor> cursors, int maxBytes, long deadlineMs) {
+        if (coldReader != null && coldReader.isCompleted() && !coldReader.deliverResults(cursors) && readerInherited) {
+            releaseDiskReads();
+        }
+        boolean readsCompleted = coldReader != null && coldReader.isCompleted();
+        boolean hasUncachedRecords = false;
         long totalBytes = 0;
         int startIndex = resumeCursor == null ? 0 : Math.max(0, cursors.indexOf(resumeCursor));
         FetchCursor firstOmitted = null;
@@ -50,8 +76,12 @@ final class RecordSelector implements Prefetchable {
             }
             int sizeBytes = log.measureCached(
                     cursor.getOffset(), cursor.getEndOffset(log), Math.min(cursor.getMaxBytes(), freeBytes));
-            if (sizeBytes < 0 && coldReader == null && freeBytes > maxBytes / 2) {
-                startDiskReads(cursors, startIndex, freeBytes);
+            hasUncachedRecords |= sizeBytes < 0;
+            if (sizeBytes < 0
+                    && !readsCompleted
+                    && freeBytes > maxBytes / 2
+                    && (coldReader == null || loop.getMonotonicMs() < deadlineMs)) {
+                awaitDiskReads(cursors, startIndex, freeBytes, deadlineMs);
                 return READING;
             }
             if (sizeBytes > 0 && (totalBytes == 0 || sizeBytes <= freeBytes)) {
@@ -63,7 +93,10 @@ final class RecordSelector implements Prefetchable {
         }
         previousResumeCursor = resumeCursor;
         resumeCursor = firstOmitted;
-        releaseDiskReads();
+        if (readsCompleted || !hasUncachedRecords) {
+            releaseDiskReads();
+        }
+        readerInherited = coldReader != null;
         return totalBytes;
     }
 
@@ -80,23 +113,57 @@ final class RecordSelector implements Prefetchable {
 
     void releaseDiskReads() {
         if (coldReader != null) {
+            cancelTimer();
+            waiting = false;
+            readerInherited = false;
             coldReader.closeReader();
             coldReader = null;
         }
     }
 
     /** Cached records are selected again afterwards, because the cache can evict them meanwhile. */
+    private void awaitDiskReads(List<FetchCursor> cursors, int startIndex, int freeBytes, long deadlineMs) {
+        cursors.forEach(FetchCursor::clearRecords);
+        waiting = true;
+        if (deadlineMs != NO_DEADLINE) {
+            timer = loop.scheduleMs(Math.max(0, deadlineMs - loop.getMonotonicMs()), this::endWait);
+        }
+        if (coldReader == null) {
+            startDiskReads(cursors, startIndex, freeBytes);
+        }
+    }
+
+    private void endWait() {
+        cancelTimer();
+        waiting = false;
+        onWaitEnd.run();
+    }
+
+    private void handleReadCompletion() {
+        if (waiting) {
+            endWait();
+        } else {
+            timer = loop.scheduleMs(IDLE_TIMEOUT_MS, this::releaseDiskReads);
+        }
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
     private void startDiskReads(List<FetchCursor> cursors, int startIndex, int freeBytes) {
         List<FetchCursor> uncachedCursors = new ArrayList<>();
         for (int count = 0; count < cursors.size(); count++) {
             FetchCursor cursor = getWrapped(cursors, startIndex + count);
-            cursor.clearRecords();
             PartitionLog log = cursor.findReadableLog();
             if (log != null && log.measureCached(cursor.getOffset(), cursor.getEndOffset(log), 1) < 0) {
                 uncachedCursors.add(cursor);
             }
         }
-        coldReader = new ColdReader(diskReads, throttle, uncachedCursors, freeBytes, onReadCompletion);
+        coldReader = new ColdReader(diskReads, throttle, uncachedCursors, freeBytes, this::handleReadCompletion);
         coldReader.startReads();
     }
 
