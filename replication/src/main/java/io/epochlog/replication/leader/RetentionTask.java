@@ -141,7 +141,7 @@ public final class RetentionTask {
                         findDueOffset(
                                 leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
-                if (offset > leader.getLog().getLogStartOffset()) {
+                if (offset > leader.getLog().getLogStartOffset() && !leader.getLog().isLogStartInUse()) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
             }
@@ -176,14 +176,13 @@ public final class RetentionTask {
         if (stampUsable || timeMs.isEmpty() || leader.getConfig().getRetentionMs() < 0) {
             return 0;
         }
-        long offset = observedAges.updateDueOffset(
+        return observedAges.updateDueOffset(
                 log.getHighWatermark(),
                 leader.getIdleMs(),
                 context.getLoop().getMonotonicMs(),
                 timeMs.getAsLong(),
                 leader.getConfig().getRetentionMs());
-        // The log keeps its start while a follower copies the snapshot there.
-        return Math.min(offset, log.findRetentionOffset(Long.MAX_VALUE, 0, -1));
+        
     }
 
     /** Returns the end of the last batch with a confirmed stamp of at most {@code maxStampMs}, or 0 if none is found. */

@@ -43,6 +43,11 @@ final class SendScheduler {
 
     private final Deque<Subscription> boundsQueue = new ArrayDeque<>();
     private final Deque<Subscription> retryQueue = new ArrayDeque<>();
+    
+    /** The subscriptions that need a snapshot while another's export is running, which holds no credit. */
+    private final Deque<Subscription> exportQueue = new ArrayDeque<>();
+
+    private boolean exporting;
     private final ReusableResponse response;
     private final CachedRun cachedRun = new CachedRun();
     private int unsentDataBytes;
@@ -137,6 +142,36 @@ final class SendScheduler {
         retryQueue.add(subscription);
     }
 
+    /** Returns false after enqueuing {@code subscription}, which is then served again later. Otherwise {@link #endExport} follows. */
+    boolean tryBeginExport(Subscription subscription) {
+        if (!exporting) {
+            exporting = true;
+            return true;
+        }
+        if (subscription.isLive()) {
+            exportQueue.addFirst(subscription);
+        } else {
+            exportQueue.addLast(subscription);
+        }
+        return false;
+    }
+
+    void endExport() {
+        exporting = false;
+        releaseExportWaiter();
+    }
+
+    /** The waiter passes its send queue again, so no export starts while replicas with less lag use all credit. */
+    private void releaseExportWaiter() {
+        while (!exporting && !exportQueue.isEmpty()) {
+            Subscription subscription = exportQueue.removeFirst();
+            if (!subscription.isClosed()) {
+                subscription.completeSend();
+                return;
+            }
+        }
+    }
+
     void handleTick() {
         prefetchSubscriptions(boundsQueue, 0);
         // A subscription that enqueues itself again waits for the next tick.
@@ -146,6 +181,7 @@ final class SendScheduler {
         while (!retryQueue.isEmpty()) {
             retryQueue.removeFirst().completeSend();
         }
+        releaseExportWaiter();
         releaseUnthrottled();
     }
 

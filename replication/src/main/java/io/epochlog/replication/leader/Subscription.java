@@ -207,7 +207,7 @@ final class Subscription extends PrefetchBatch.Target {
         }
         long readOffset = Math.max(cursorOffset, log.getLogStartOffset());
         if (readOffset > cursorOffset && readOffset != coveredLogStartOffset) {
-            sendSnapshot(queue);
+            sendSnapshot();
             return;
         }
         long endOffset = cursorEpoch == leader.getEpoch() ? log.getLogEndOffset() : sendEpochStarts();
@@ -389,11 +389,13 @@ final class Subscription extends PrefetchBatch.Target {
     }
 
     /** R11: the follower is below the log start. */
-    private void sendSnapshot(SendQueue queue) {
+    private void sendSnapshot() {
+        if (!session.getScheduler().tryBeginExport(this)) {
+            return;
+        }
         long logStartOffset = log.getLogStartOffset();
-        queue.beginRead();
         log.createSnapshot(snapshot -> {
-            queue.endRead();
+            session.getScheduler().endExport();
             if (closed) {
                 return;
             }

@@ -1,5 +1,9 @@
 package io.epochlog.simulator.scenario;
 
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
+import io.epochlog.testkit.SimulatedNode;
+import org.junit.jupiter.api.Test;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -33,7 +37,7 @@ final class RebuildScenarioTest {
     void copiesFewPartitionsAtATimeAndContinuesAfterPowerLoss(int recordCount, int maxPartialLogCount) {
         recordsPerBatch = recordCount;
         ClusterScenario scenario = new ClusterScenario(
-                3, Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)), createSettings(), Map.of());
+                3, Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)), createSettings(2_000), Map.of());
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().wipe();
         scenario.runForMs(5_000);
@@ -88,6 +92,67 @@ final class RebuildScenarioTest {
         assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(PRODUCER_COUNT);
     }
 
+    /** Retention would move each log start during the export of the next partition. */
+    @Test
+    void rebuildsUnderRetentionAlthoughExportsAreSlow() {
+        int partitionCount = 4;
+        ClusterScenario scenario = new ClusterScenario(
+                3, Collections.nCopies(partitionCount, List.of(A, B, C)), createSettings(500), Map.of("retention.bytes", "2000"));
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.runForMs(5_000);
+        KafkaTestClient client = scenario.connectClient(A);
+        SimulatedNode leader = scenario.getNode(A);
+        long exportMs = 2 * NodeSettings.FIXED_LEADERS.replication().retentionIntervalMs();
+        long[] stalledCount = {-1};
+        BooleanSupplier stallNextExport = () -> {
+            long installCount = scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total");
+            if (installCount != stalledCount[0]) {
+                stalledCount[0] = installCount;
+                leader.stallLoops("storage-producers", exportMs);
+            }
+            return false;
+        };
+
+        for (int round = 0; round < 300 && (round <= 50 || !scenario.cluster.isHealthy()); round++) {
+            if (round == 50) {
+                scenario.cluster.startNode(C);
+            }
+            for (int index = 0; index < partitionCount; index++) {
+                assertThat(client.produceBatch(index, KafkaTestClient.createBatch(1, 20 * round, 20))).startsWith("offset=");
+            }
+            scenario.simulation.tryRunUntil(() -> scenario.getNode(C).isRunning() && stallNextExport.getAsBoolean(), 100);
+        }
+
+        assertThat(scenario.cluster.isHealthy()).isTrue();
+        assertThat(scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total")).isEqualTo(partitionCount);
+    }
+
+    @Test
+    void stalledExportDelaysNoOtherPartition() {
+        ClusterScenario scenario =
+                new ClusterScenario(3, Collections.nCopies(2, List.of(A, B, C)), createSettings(500), Map.of());
+        scenario.commitRecords(A, 1);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
+        scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, scenario.getState().epoch(), 1));
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 1);
+        KafkaTestClient client = scenario.connectClient(A);
+        for (int index = 0; index < BATCH_COUNT; index++) {
+            assertThat(client.produceBatch(1, KafkaTestClient.createBatch(index, 0, 20))).startsWith("offset=");
+        }
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.runForMs(5_000);
+        scenario.getNode(A).stallLoops("storage-producers", Scenario.TIMEOUT_MS / 2);
+
+        scenario.startBrokers(C);
+        PartitionLog copiedLog = Objects.requireNonNull(scenario.findLog(C, new PartitionId(Scenario.TOPIC_ID, 1)));
+        scenario.waitUntil(() -> copiedLog.getLogEndOffset() == BATCH_COUNT * 20L);
+
+        assertThat(scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total")).isZero();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+    }
+
     private static void assertOriginalOffsets(KafkaTestClient client) {
         for (int producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
             assertThat(client.produceBatch(0, KafkaTestClient.createBatch(producerId, 0, 1)))
@@ -120,8 +185,8 @@ final class RebuildScenarioTest {
         });
     }
 
-    /** A read returns one batch, and the catch-up window holds four reads, as it does by default. */
-    private static NodeSettings createSettings() {
+    /** A read returns one batch of up to 500 bytes. By default the catch-up window holds four reads. */
+    private static NodeSettings createSettings(int catchUpWindowBytes) {
         NodeSettings base = NodeSettings.FIXED_LEADERS;
         ReplicationSettings defaults = base.replication();
         return new NodeSettings(
@@ -130,8 +195,8 @@ final class RebuildScenarioTest {
                         defaults.sendIntervalNanos(),
                         defaults.stallTimeoutMs(),
                         defaults.liveWindowBytes(),
-                        2_000,
-                        500,
+                        catchUpWindowBytes,
+ 500,
                         defaults.lookupEpochCount(),
                         defaults.retentionIntervalMs(),
                         ReplicationSettings.DEFAULTS.expiredEpochCount()),

@@ -139,6 +139,9 @@ public interface PartitionLog {
      */
     long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes);
 
+    /** Returns whether retention must wait, because another replica needs the snapshot and the batches at the log start. */
+    boolean isLogStartInUse();
+
     /** Returns the last stamp up to {@code maxTimeMs} after which {@link #findRetentionOffset} can end, or else the earliest one. */
     long findLastAppendTimeMs(long maxTimeMs);
 
@@ -180,7 +183,7 @@ public interface PartitionLog {
      */
     void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback);
 
-    /** Captures the state as of the log start (R11). The result is null if a concurrent change interfered. */
+    /** Captures the state as of the log start (R11). The result is null if a concurrent change interfered, or while many expired segments await their drop. */
     void createSnapshot(Consumer<@Nullable LogSnapshot> callback);
 
     /**

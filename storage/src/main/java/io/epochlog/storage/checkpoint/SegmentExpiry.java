@@ -30,6 +30,8 @@ import io.epochlog.storage.executor.StoreContext;
  * in progress until a checkpoint has adopted or discarded its {@link PreparedDrop}. Confined to the state thread.
  */
 public final class SegmentExpiry {
+    private static final int BACKLOG_SEGMENT_COUNT = 2;
+
     private final StoreContext context;
     private final StoreJournal journal;
     private final Deque<DiskThreads.Worker> idleWorkers;
@@ -62,6 +64,11 @@ public final class SegmentExpiry {
         if (log.hasExpiredSegment() && !busyLogs.contains(log) && waitingLogs.add(log)) {
             context.loop().execute(this::startSteps);
         }
+    }
+
+    /** Returns whether the log's expired segments are larger than a few full ones. */
+    public boolean hasBacklog(LogState log) {
+        return log.getExpiredBytes() > (long) BACKLOG_SEGMENT_COUNT * context.settings().segmentBytes();
     }
 
     public int countPendingLogs() {

@@ -1,5 +1,6 @@
 package io.epochlog.storage.checkpoint;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.storage.api.ProducerBlocksRequest;
 import io.epochlog.storage.api.SnapshotCopy;
 import io.epochlog.storage.common.DamagedDataException;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the snapshots that other replicas copy. A large producer state is exported to a file, which they read in parts and
- * which is deleted once none does. Confined to the state thread.
+ * which is deleted once none does. Each export suspends the retention of its log until it has been idle for a while, so that
+ * the replica can begin to copy the batches. Confined to the state thread.
  */
 public final class SnapshotExports {
     private static final long IDLE_TIMEOUT_MS = 10_000;
@@ -44,7 +46,7 @@ public final class SnapshotExports {
     private static final class Export {
         final List<Requester> requesters = new ArrayList<>();
 
-        /** Null while it is being written. */
+        /** Null unless the export has a complete file. */
         @Nullable
         LogSnapshot snapshot;
 
@@ -70,18 +72,27 @@ public final class SnapshotExports {
             Consumer<SnapshotCopy> onSuccess,
             Consumer<@Nullable DamagedDataException> onFailure) {
         Key key = new Key(log, log.getGeneration(), offset);
-        Export export = exports.computeIfAbsent(key, this::startExport);
-        export.lastUseMs = context.loop().getMonotonicMs();
+        Export export = renewExport(key);
         Requester requester = new Requester(onSuccess, onFailure);
-        if (export.snapshot == null) {
-            export.requesters.add(requester);
-        } else {
-            context.loop().execute(() -> answerRequester(key, requester, export, null));
+        LogSnapshot snapshot = export.snapshot;
+        if (snapshot != null) {
+            SnapshotCopy copy = new SnapshotCopy(snapshot, false, false, export.evidenceDamaged);
+            context.loop().execute(() -> answerRequester(key, requester, copy, null));
+            return;
+        }
+        export.requesters.add(requester);
+        if (export.requesters.size() == 1) {
+            startExport(key, export);
         }
     }
 
+    /** Suspends the log's retention as an export at its log start does. */
+    public void holdLogStart(LogState log) {
+        renewExport(new Key(log, log.getGeneration(), log.getLogStartOffset()));
+    }
+
     /**
-     * Returns whether a replica is copying the snapshot at the log start. If the start moved meanwhile, that replica would
+     * Returns whether a replica is copying the snapshot at the log start, or has just done so. If the start moved meanwhile, that replica would
      * need another snapshot, and under steady retention it would never finish.
      */
     public boolean isLogStartInUse(LogState log) {
@@ -123,21 +134,28 @@ public final class SnapshotExports {
         context.loop().execute(() -> callback.accept(null));
     }
 
-    private Export startExport(Key key) {
-        Export export = new Export();
-        export.startMs = context.loop().getMonotonicMs();
+    @CanIgnoreReturnValue
+    private Export renewExport(Key key) {
+        Export export = exports.computeIfAbsent(key, _ -> {
+            Export created = new Export();
+            created.startMs = context.loop().getMonotonicMs();
+            context.loop().scheduleMs(IDLE_TIMEOUT_MS, () -> removeExportIfIdle(key, created));
+            return created;
+        });
+        export.lastUseMs = context.loop().getMonotonicMs();
+        return export;
+    }
+
+    private void startExport(Key key, Export export) {
         ProducerRunPolicy policy =
                 new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
         export.estimatedBytes = estimateExportBytes(key.log().getStoredLog());
-        long totalBytes = export.estimatedBytes
-                + exports.values().stream()
-                        .mapToLong(other -> other.estimatedBytes)
-                        .sum();
+        long totalBytes = exports.values().stream().mapToLong(other -> other.estimatedBytes).sum();
         if (!journal.getDiskSpace().hasCatchUpSpace(totalBytes)
                 && key.log().getStoredLog().startProducers().runs().stream().anyMatch(policy::isLarge)) {
             // The file could use up the reserve, which elections and retention need.
             context.loop().execute(() -> completeExport(key, export, null, null));
-            return export;
+            return;
         }
         SnapshotCapture capture = new SnapshotCapture(key.log(), key.offset());
         capture.copyUnflushedBatches(key.log(), journal.getCache().getView());
@@ -151,7 +169,6 @@ public final class SnapshotExports {
                             completeExport(key, export, snapshot, null);
                         },
                         damage -> completeExport(key, export, null, damage));
-        return export;
     }
 
     /** An export writes intermediate runs, and then merges them into its file. */
@@ -165,29 +182,32 @@ public final class SnapshotExports {
 
     private void completeExport(
             Key key, Export export, @Nullable LogSnapshot snapshot, @Nullable DamagedDataException damage) {
-        export.snapshot = snapshot;
         export.lastUseMs = context.loop().getMonotonicMs();
-        if (snapshot == null || snapshot.producerFile() == null) {
+        if (snapshot == null) {
             exports.remove(key);
+        } else if (snapshot.producerFile() == null) {
+            export.estimatedBytes = 0;
         } else {
-            removeExportIfIdle(key, export);
+            export.snapshot = snapshot;
         }
-        export.requesters.forEach(requester -> answerRequester(key, requester, export, damage));
+        SnapshotCopy copy = snapshot == null ? null : new SnapshotCopy(snapshot, false, false, export.evidenceDamaged);
+        List<Requester> requesters = List.copyOf(export.requesters);
         export.requesters.clear();
+        requesters.forEach(requester -> answerRequester(key, requester, copy, damage));
     }
 
     private static void answerRequester(
-            Key key, Requester requester, Export export, @Nullable DamagedDataException damage) {
+            Key key, Requester requester, @Nullable SnapshotCopy copy, @Nullable DamagedDataException damage) {
         boolean current = key.generation() == key.log().getGeneration();
-        if (current && export.snapshot != null) {
-            requester.onSuccess().accept(new SnapshotCopy(export.snapshot, false, false, export.evidenceDamaged));
+        if (current && copy != null) {
+            requester.onSuccess().accept(copy);
         } else {
             requester.onFailure().accept(current ? damage : null);
         }
     }
 
     private void removeExportIfIdle(Key key, Export export) {
-        long remainingMs = export.lastUseMs + IDLE_TIMEOUT_MS - context.loop().getMonotonicMs();
+        long remainingMs = export.requesters.isEmpty() ? export.lastUseMs + IDLE_TIMEOUT_MS - context.loop().getMonotonicMs() : IDLE_TIMEOUT_MS;
         if (remainingMs > 0) {
             context.loop().scheduleMs(remainingMs, () -> removeExportIfIdle(key, export));
         } else {

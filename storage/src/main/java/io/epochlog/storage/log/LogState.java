@@ -299,6 +299,11 @@ public final class LogState {
         return count == 0 ? storedLog.start() : storedLog.segments().get(count - 1).marks().getLast();
     }
 
+    /** Returns the size of the batches in the segments up to {@link #getExpiredEnd}. */
+    public long getExpiredBytes() {
+        return getExpiredEnd().cumulativeBytes() - storedLog.start().cumulativeBytes();
+    }
+
     /** Captures the log for a checkpoint. The image does not include the batches that are only cached. */
     public LogImage beginCheckpoint() {
         storedLog = applyProducerMerges();

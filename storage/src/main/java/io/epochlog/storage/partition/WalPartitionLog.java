@@ -255,9 +255,12 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public long findRetentionOffset(long nowMs, long retentionMs, long retentionBytes) {
-        return journal.getExports().isLogStartInUse(log)
-                ? getLogStartOffset()
-                : log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
+        return log.findRetentionOffset(nowMs, retentionMs, retentionBytes);
+    }
+
+    @Override
+    public boolean isLogStartInUse() {
+        return journal.getExports().isLogStartInUse(log);
     }
 
     @Override
@@ -327,7 +330,9 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void createSnapshot(Consumer<@Nullable LogSnapshot> callback) {
-        if (log.isDeleted()) {
+        // An export would read the whole backlog in one task, during which no file can be deleted.
+        if (log.isDeleted() || journal.getExpiry().hasBacklog(log)) {
+            journal.getExports().holdLogStart(log);
             context.loop().execute(() -> callback.accept(null));
             return;
         }

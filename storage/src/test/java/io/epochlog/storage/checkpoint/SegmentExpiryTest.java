@@ -1,5 +1,6 @@
 package io.epochlog.storage.checkpoint;
 
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
 import java.util.ArrayList;
@@ -159,6 +160,22 @@ class SegmentExpiryTest {
 
         assertThat(fixture.listFiles(".producers")).isEmpty();
         assertThat(SegmentDropMatchTest.matchBatch(fixture, batches.getFirst())).isEqualTo(new BatchMatch.Absent(false));
+    }
+
+    @Test
+    void followerSnapshotWaitsForTheBacklogAndHoldsTheLogStart() {
+        StoreFixture small = StoreFixture.startStore(1);
+        PartitionLog log = small.getLog();
+        small.appendEpoch(0, 100, 1_000);
+        small.forceCheckpoint();
+        SegmentDropMatchTest.expireRecords(small);
+
+        assertThat(small.<@Nullable LogSnapshot>awaitResult(log::createSnapshot)).isNull();
+        assertThat(log.isLogStartInUse()).isTrue();
+        small.forceCheckpoint();
+
+        assertThat(small.<LogSnapshot>awaitResult(log::createSnapshot).offset()).isEqualTo(100);
+        small.waitUntil(() -> !log.isLogStartInUse());
     }
 
     private List<ByteBuffer> appendShortLivedProducers(int producerCount) {

@@ -196,8 +196,9 @@ class ProducerSnapshotTest {
         appendProducers(source, 500);
         PartitionLog log = source.getLog();
         source.<LogSnapshot>awaitResult(log::createSnapshot);
-        assertThat(log.findRetentionOffset(Long.MAX_VALUE, 0, -1)).isEqualTo(log.getLogStartOffset());
+        assertThat(log.isLogStartInUse()).isTrue();
         source.simulation.runForMs(11_000);
+        assertThat(log.isLogStartInUse()).isFalse();
         assertThat(log.findRetentionOffset(Long.MAX_VALUE, 0, -1)).isEqualTo(500);
         assertNoUnusedFile(source);
     }
