@@ -126,7 +126,11 @@ final class ActiveController {
                 metrics,
                 brokerId -> detector.isSuspect(brokerId) || detector.hasJustHandedOver(brokerId),
                 detector::isDiskFull);
-        reassignments = new Reassignments(metrics, elections);
+        reassignments = new Reassignments(
+                metrics,
+                elections,
+                brokerId ->
+                        detector.isHealthyFor(brokerId, settings.leaderBalance().delayMs()));
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         recoveries = new RecoveryElections(elections);
 

@@ -69,7 +69,7 @@ public final class ControllerWarmUp {
         ExitEvidence exits = new ExitEvidence();
         detector = new FailureDetector(runtime, settings.failureDetection(), () -> state, exits, () -> {});
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
-        Reassignments reassignments = new Reassignments(metrics, elections);
+        Reassignments reassignments = new Reassignments(metrics, elections, _ -> true);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         RecoveryElections recoveries = new RecoveryElections(elections);
         firstOffsets = new FirstOffsets(detector::getObservedMs);

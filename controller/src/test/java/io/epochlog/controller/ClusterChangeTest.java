@@ -50,6 +50,33 @@ class ClusterChangeTest {
     }
 
     @Test
+    void reassignmentElectsNoBrokerThatHasJustReturned() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.getBroker(4).node.pause();
+        cluster.sendRequest(new ControllerRequest.Reassign(partitionId, List.of(4, 2, 3)));
+        cluster.runForMs(9_500);
+        cluster.getBroker(4).node.resume();
+
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) != 1);
+
+        assertThat(cluster.getLeaderId(partitionId)).isIn(2, 3);
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) == 4);
+    }
+
+    @Test
+    void reassignmentWaitsUntilATargetHasBeenHealthyForTheBalanceDelay() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        cluster.killBrokers(3, 4, 5);
+        cluster.startBrokers(3, 4, 5);
+
+        assertThat(cluster.getError(new ControllerRequest.Reassign(partitionId, List.of(3, 4, 5))))
+                .isEqualTo(ControllerError.NONE);
+
+        assertThat(cluster.waitUntil(() -> cluster.getLeaderId(partitionId) != 1))
+                .isBetween(4_900L, 6_000L);
+    }
+
+    @Test
     void returnsLeadershipGradually() {
         cluster.createTopic("t", 1_000);
         cluster.killBrokers(1);

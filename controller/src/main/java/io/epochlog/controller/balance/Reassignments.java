@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * Moves replicas between brokers (R12). Confined to the state thread.
@@ -36,6 +37,7 @@ public final class Reassignments {
     private static final int ROUNDS_PER_LEADER_ROUND = 5;
 
     private final LeaderElections elections;
+    private final IntPredicate isStable;
     private final ControllerMetrics metrics;
 
     /** The partitions whose next step may be due. */
@@ -45,7 +47,12 @@ public final class Reassignments {
     private final Map<Integer, MoveWindow> leaderWindows = new HashMap<>();
     private long roundCount;
 
-    public Reassignments(ControllerMetrics metrics, LeaderElections elections) {
+    /**
+     * {@code isStable} accepts the brokers that have been healthy long enough to lead. Clients back off from a broker while it is
+     * down, and would stall if it led just after its return.
+     */
+    public Reassignments(ControllerMetrics metrics, LeaderElections elections, IntPredicate isStable) {
+        this.isStable = isStable;
         this.metrics = metrics;
         this.elections = elections;
     }
@@ -192,12 +199,14 @@ public final class Reassignments {
 
     private boolean tryMoveLeadership(WriteBatch batch, PartitionId partitionId, int preferredId) {
         MoveWindow window = getWindow(leaderWindows, preferredId);
-        if (!window.hasRoom()) {
+        List<Integer> stableIds = batch.getPartition(partitionId).targetReplicas().stream()
+                .filter(isStable::test)
+                .toList();
+        if (!window.hasRoom() || stableIds.isEmpty()) {
             return false;
         }
         window.recordMove(partitionId);
-        return elections.moveLeadership(
-                batch, partitionId, batch.getPartition(partitionId).targetReplicas()::contains);
+        return elections.moveLeadership(batch, partitionId, stableIds::contains);
     }
 
     private static MoveWindow getWindow(Map<Integer, MoveWindow> windows, int brokerId) {
