@@ -45,6 +45,7 @@ public final class Checkpointer {
     private Checkpoint checkpoint;
     private final List<Runnable> nextCallbacks = new ArrayList<>();
     
+    private long startedCount;
     private boolean running;
     private boolean cleanupDue;
     private @Nullable Timer cleanupTimer;
@@ -86,6 +87,10 @@ public final class Checkpointer {
         return checkpoint.featureVersion() == FeatureVersion.V1
                 ? List.of(DataDirectory.CHECKPOINT)
                 : ManifestWriter.PATHS;
+    }
+
+    long getStartedCount() {
+        return startedCount;
     }
 
     public CheckpointSchedule getSchedule() {
@@ -152,6 +157,7 @@ public final class Checkpointer {
             return;
         }
         running = true;
+        startedCount++;
         cleanupDue = false;
         if (cleanupTimer != null) {
             cleanupTimer.cancel();

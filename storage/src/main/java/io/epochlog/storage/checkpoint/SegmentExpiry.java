@@ -34,6 +34,7 @@ public final class SegmentExpiry {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final DropPacer pacer;
     private final Deque<DiskThreads.Worker> idleWorkers;
     private final SequencedSet<LogState> waitingLogs = new LinkedHashSet<>();
 
@@ -51,6 +52,7 @@ public final class SegmentExpiry {
     SegmentExpiry(StoreContext context, StoreJournal journal) {
         this.context = context;
         this.journal = journal;
+        pacer = new DropPacer(context, journal);
         idleWorkers = new ArrayDeque<>(context.threads().getExpiryWorkers());
     }
 
@@ -155,7 +157,7 @@ public final class SegmentExpiry {
             // The log's next step waits for this checkpoint.
             journal.getCheckpointer().requestCheckpoint(() -> {});
         } else {
-            journal.getCheckpointer().requestCleanup();
+            pacer.addLog(log);
         }
     }
 

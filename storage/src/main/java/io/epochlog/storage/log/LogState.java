@@ -299,6 +299,11 @@ public final class LogState {
         return count == 0 ? storedLog.start() : storedLog.segments().get(count - 1).marks().getLast();
     }
 
+    /** Returns the size of the batches that are in no segment. */
+    public long getUnflushedBytes() {
+        return getEndBytes() - batches.getCumulativeBytes(batches.findIndex(storedLog.getEndOffset()));
+    }
+
     /** Returns the size of the batches in the segments up to {@link #getExpiredEnd}. */
     public long getExpiredBytes() {
         return getExpiredEnd().cumulativeBytes() - storedLog.start().cumulativeBytes();
