@@ -173,7 +173,8 @@ class LargeStoreTest {
         }
         fixture.awaitDurable();
         fixture.node.kill();
-        new SyntheticLogs(dayCount, batchBytes, END_TIME_MS, SyntheticLogs.Layout.WITHOUT_INDEXES).fillDirectories(List.of(fixture.disk));
+        new SyntheticLogs(dayCount, batchBytes, END_TIME_MS, SyntheticLogs.Layout.WITHOUT_INDEXES)
+                .fillDirectories(List.of(fixture.disk));
     }
 
     private void restartWithColdCaches() {

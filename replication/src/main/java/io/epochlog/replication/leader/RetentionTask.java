@@ -141,7 +141,8 @@ public final class RetentionTask {
                         findDueOffset(
                                 leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
-                if (offset > leader.getLog().getLogStartOffset() && !leader.getLog().isLogStartInUse()) {
+                if (offset > leader.getLog().getLogStartOffset()
+                        && !leader.getLog().isLogStartInUse()) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
             }
@@ -182,7 +183,6 @@ public final class RetentionTask {
                 context.getLoop().getMonotonicMs(),
                 timeMs.getAsLong(),
                 leader.getConfig().getRetentionMs());
-        
     }
 
     /** Returns the end of the last batch with a confirmed stamp of at most {@code maxStampMs}, or 0 if none is found. */

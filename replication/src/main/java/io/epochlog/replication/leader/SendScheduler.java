@@ -43,7 +43,7 @@ final class SendScheduler {
 
     private final Deque<Subscription> boundsQueue = new ArrayDeque<>();
     private final Deque<Subscription> retryQueue = new ArrayDeque<>();
-    
+
     /** The subscriptions that need a snapshot while another's export is running, which holds no credit. */
     private final Deque<Subscription> exportQueue = new ArrayDeque<>();
 

@@ -1,9 +1,5 @@
 package io.epochlog.simulator.scenario;
 
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
-import io.epochlog.testkit.SimulatedNode;
-import org.junit.jupiter.api.Test;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
@@ -14,11 +10,15 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.testkit.SimulatedNode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,7 +97,10 @@ final class RebuildScenarioTest {
     void rebuildsUnderRetentionAlthoughExportsAreSlow() {
         int partitionCount = 4;
         ClusterScenario scenario = new ClusterScenario(
-                3, Collections.nCopies(partitionCount, List.of(A, B, C)), createSettings(500), Map.of("retention.bytes", "2000"));
+                3,
+                Collections.nCopies(partitionCount, List.of(A, B, C)),
+                createSettings(500),
+                Map.of("retention.bytes", "2000"));
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().wipe();
         scenario.runForMs(5_000);
@@ -119,13 +122,16 @@ final class RebuildScenarioTest {
                 scenario.cluster.startNode(C);
             }
             for (int index = 0; index < partitionCount; index++) {
-                assertThat(client.produceBatch(index, KafkaTestClient.createBatch(1, 20 * round, 20))).startsWith("offset=");
+                assertThat(client.produceBatch(index, KafkaTestClient.createBatch(1, 20 * round, 20)))
+                        .startsWith("offset=");
             }
-            scenario.simulation.tryRunUntil(() -> scenario.getNode(C).isRunning() && stallNextExport.getAsBoolean(), 100);
+            scenario.simulation.tryRunUntil(
+                    () -> scenario.getNode(C).isRunning() && stallNextExport.getAsBoolean(), 100);
         }
 
         assertThat(scenario.cluster.isHealthy()).isTrue();
-        assertThat(scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total")).isEqualTo(partitionCount);
+        assertThat(scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total"))
+                .isEqualTo(partitionCount);
     }
 
     @Test
@@ -134,11 +140,15 @@ final class RebuildScenarioTest {
                 new ClusterScenario(3, Collections.nCopies(2, List.of(A, B, C)), createSettings(500), Map.of());
         scenario.commitRecords(A, 1);
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
-        scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, scenario.getState().epoch(), 1));
+        scenario.callController(
+                A,
+                new ControllerRequest.DeleteRecords(
+                        Scenario.PARTITION_ID, scenario.getState().epoch(), 1));
         scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 1);
         KafkaTestClient client = scenario.connectClient(A);
         for (int index = 0; index < BATCH_COUNT; index++) {
-            assertThat(client.produceBatch(1, KafkaTestClient.createBatch(index, 0, 20))).startsWith("offset=");
+            assertThat(client.produceBatch(1, KafkaTestClient.createBatch(index, 0, 20)))
+                    .startsWith("offset=");
         }
         scenario.getNode(C).kill();
         scenario.getNode(C).getDisk().wipe();
@@ -149,7 +159,8 @@ final class RebuildScenarioTest {
         PartitionLog copiedLog = Objects.requireNonNull(scenario.findLog(C, new PartitionId(Scenario.TOPIC_ID, 1)));
         scenario.waitUntil(() -> copiedLog.getLogEndOffset() == BATCH_COUNT * 20L);
 
-        assertThat(scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total")).isZero();
+        assertThat(scenario.getNode(C).getMetrics().getCount("log_snapshot_installs_total"))
+                .isZero();
         scenario.waitUntil(scenario.cluster::isHealthy);
     }
 
@@ -196,7 +207,7 @@ final class RebuildScenarioTest {
                         defaults.stallTimeoutMs(),
                         defaults.liveWindowBytes(),
                         catchUpWindowBytes,
- 500,
+                        500,
                         defaults.lookupEpochCount(),
                         defaults.retentionIntervalMs(),
                         ReplicationSettings.DEFAULTS.expiredEpochCount()),

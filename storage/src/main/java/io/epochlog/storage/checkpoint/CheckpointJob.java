@@ -1,6 +1,5 @@
 package io.epochlog.storage.checkpoint;
 
-import io.epochlog.storage.log.PreparedDrop;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
@@ -15,6 +14,7 @@ import io.epochlog.storage.file.WalCursor;
 import io.epochlog.storage.file.WalFile;
 import io.epochlog.storage.log.LogReplacement;
 import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.PreparedDrop;
 import io.epochlog.storage.log.StoreState;
 import io.epochlog.storage.manifest.Checkpoint;
 import io.epochlog.storage.manifest.CheckpointWriter;
@@ -39,7 +39,7 @@ public final class CheckpointJob {
     private final StoreContext context;
     private final Checkpoint previous;
     private final CacheView view;
-    
+
     private final int featureVersion;
     private final long metadataIndex;
     private final @Nullable ActivationStamp activation;

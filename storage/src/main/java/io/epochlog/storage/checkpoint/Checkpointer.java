@@ -1,6 +1,5 @@
 package io.epochlog.storage.checkpoint;
 
-import java.util.function.Consumer;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
@@ -22,7 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class Checkpointer {
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
     private Checkpoint checkpoint;
     private final List<Runnable> nextCallbacks = new ArrayList<>();
-    
+
     private long startedCount;
     private boolean running;
     private boolean cleanupDue;
@@ -164,8 +163,7 @@ public final class Checkpointer {
             cleanupTimer = null;
         }
         long startNanos = context.loop().getMonotonicNanos();
-        CheckpointJob job =
-                new CheckpointJob(context, checkpoint, state, cache.getView());
+        CheckpointJob job = new CheckpointJob(context, checkpoint, state, cache.getView());
         DoubleSupplier dueFraction =
                 schedule.beginCheckpoint(job.getCapturedLogs().size());
         EventLoop writerThread = context.threads().getWriters().getFirst().thread();

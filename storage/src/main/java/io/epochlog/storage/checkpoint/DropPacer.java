@@ -1,12 +1,12 @@
 package io.epochlog.storage.checkpoint;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.common.FileIo;
-import io.epochlog.storage.log.PreparedDrop;
-import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.PreparedDrop;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Requests the checkpoint that drops expired segments once it is worth its padding. A checkpoint pads the new batches of every
@@ -51,7 +51,8 @@ final class DropPacer {
             return;
         }
         delayCount++;
-        long freedBytes = preparedLogs.stream().mapToLong(LogState::getExpiredBytes).sum();
+        long freedBytes =
+                preparedLogs.stream().mapToLong(LogState::getExpiredBytes).sum();
         long allowedBytes = freedBytes / FREED_BYTES_PER_PADDING_BYTE + delayCount * PADDING_BYTES_PER_DELAY;
         if (journal.getDiskSpace().isDiskFull() || estimatePaddingBytes() <= allowedBytes) {
             journal.getCheckpointer().requestCheckpoint(() -> {});

@@ -1,8 +1,6 @@
 package io.epochlog.storage.checkpoint;
 
-import io.epochlog.storage.log.PreparedDrop;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.MediaErrors;
 import io.epochlog.storage.cache.CachedBatches;
 import io.epochlog.storage.common.CompactionState;
@@ -14,8 +12,8 @@ import io.epochlog.storage.executor.DiskThreads;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.log.LogReplacement;
+import io.epochlog.storage.log.PreparedDrop;
 import io.epochlog.storage.manifest.LogImage;
-import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.reader.HistoryRepair;
 import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.reader.StoredProducers;
@@ -174,7 +172,8 @@ final class LogFlush {
                     : writeSnapshot(prefix.offset(), prefix.producerState())
                             .withDroppedTimestamps(prefix.droppedTimestamps());
             dropSegments(openStoredProducers()
-                    .addDroppedTimestamps(producers, policy.featureVersion(), context.loop().getWallClockMs()));
+                    .addDroppedTimestamps(
+                            producers, policy.featureVersion(), context.loop().getWallClockMs()));
             log = openStoredProducers().dropRecentSnapshotIfDamaged();
         }
     }

@@ -1,7 +1,5 @@
 package io.epochlog.storage.checkpoint;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.DiskFile;
 import io.epochlog.storage.common.DamagedDataException;
@@ -16,9 +14,11 @@ import io.epochlog.storage.reader.SegmentReader;
 import io.epochlog.storage.snapshot.ProducerRun;
 import io.epochlog.storage.snapshot.ProducerRunWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,7 +115,9 @@ public final class ProducerFiles {
         worker.thread().execute(() -> {
             try {
                 T result = task.writeRuns(worker.segmentReader(), writer);
-                filesOfResult.apply(result).forEach(file -> writer.getCreatedPaths().remove(file.getPath(partitionId)));
+                filesOfResult
+                        .apply(result)
+                        .forEach(file -> writer.getCreatedPaths().remove(file.getPath(partitionId)));
                 context.loop().execute(() -> onSuccess.accept(result));
             } catch (DamagedDataException e) {
                 context.loop().execute(() -> onFailure.accept(e));

@@ -1,28 +1,28 @@
 package io.epochlog.storage.checkpoint;
 
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.common.DamagedDataException;
-import io.epochlog.storage.snapshot.ProducerSnapshot;
-import io.epochlog.storage.snapshot.ProducerRun;
-import io.epochlog.storage.snapshot.ProducerRunWriter;
-import io.epochlog.storage.reader.StoredProducers;
-import io.epochlog.storage.reader.StoredLog;
-import io.epochlog.storage.log.PreparedDrop;
-import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.executor.DiskThreads;
 import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.PreparedDrop;
+import io.epochlog.storage.reader.StoredLog;
+import io.epochlog.storage.reader.StoredProducers;
+import io.epochlog.storage.snapshot.ProducerRun;
+import io.epochlog.storage.snapshot.ProducerRunWriter;
+import io.epochlog.storage.snapshot.ProducerSnapshot;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the start snapshots that replace expired segments. That reads their indexes and each producer's last batches, so it
@@ -47,7 +47,8 @@ public final class SegmentExpiry {
      * @param endOffset the end of the expired segments, which {@code drop} reaches unless the step has met a limit
      * @param evidenceDamage the first damage because of which {@code drop} can lack evidence of a batch
      */
-    private record StepResult(PreparedDrop drop, long endOffset, @Nullable DamagedDataException evidenceDamage) {}
+    private record StepResult(
+            PreparedDrop drop, long endOffset, @Nullable DamagedDataException evidenceDamage) {}
 
     SegmentExpiry(StoreContext context, StoreJournal journal) {
         this.context = context;
@@ -70,7 +71,8 @@ public final class SegmentExpiry {
 
     /** Returns whether the log's expired segments are larger than a few full ones. */
     public boolean hasBacklog(LogState log) {
-        return log.getExpiredBytes() > (long) BACKLOG_SEGMENT_COUNT * context.settings().segmentBytes();
+        return log.getExpiredBytes()
+                > (long) BACKLOG_SEGMENT_COUNT * context.settings().segmentBytes();
     }
 
     public int countPendingLogs() {
@@ -105,8 +107,8 @@ public final class SegmentExpiry {
                 .executeTask(
                         worker,
                         partitionId,
-                        (reader, writer) ->
-                                prepareDrop(new StoredProducers(reader, partitionId, storedLog), writer, generation, endOffset),
+                        (reader, writer) -> prepareDrop(
+                                new StoredProducers(reader, partitionId, storedLog), writer, generation, endOffset),
                         result -> result.drop().createdRuns(),
                         result -> {
                             completeStep(log, result);
@@ -135,15 +137,20 @@ public final class SegmentExpiry {
         }
         return new StepResult(
                 new PreparedDrop(
-                        generation, stored.log().start().offset(), writer.getPolicy().featureVersion(), snapshot, createdRuns),
+                        generation,
+                        stored.log().start().offset(),
+                        writer.getPolicy().featureVersion(),
+                        snapshot,
+                        createdRuns),
                 endOffset,
- findings.isEmpty() ? null : findings.getFirst());
+                findings.isEmpty() ? null : findings.getFirst());
     }
 
     private void completeStep(LogState log, StepResult result) {
         PreparedDrop drop = result.drop();
         PartitionId partitionId = log.getPartitionId();
-        // P4: the repair replaces the damaged segments with the best snapshot that any replica offers, this one included.
+        // P4: the repair replaces the damaged segments with the best snapshot that any replica offers, this one
+        // included.
         if (log.isDeleted() || (result.evidenceDamage() != null && evidenceRepairCondition.getAsBoolean())) {
             drop.createdRuns().forEach(run -> journal.getProducerFiles().deleteFile(partitionId, run));
             failStep(log, drop.startOffset(), drop.generation(), result.evidenceDamage());
@@ -163,7 +170,9 @@ public final class SegmentExpiry {
 
     /** The damage counts only if the log still has the files that the step has read. */
     private void failStep(LogState log, long startOffset, long generation, @Nullable DamagedDataException damage) {
-        if (damage != null && generation == log.getGeneration() && startOffset == log.getStoredLog().start().offset()) {
+        if (damage != null
+                && generation == log.getGeneration()
+                && startOffset == log.getStoredLog().start().offset()) {
             journal.reportDamage(log, damage);
         }
         retryLater(log);
@@ -171,7 +180,8 @@ public final class SegmentExpiry {
 
     private void retryLater(LogState log) {
         StorageSettings settings = context.settings();
-        context.loop().scheduleMs(Math.max(settings.checkpointDelayMs(), settings.retryDelayMs()), () -> releaseLog(log));
+        context.loop()
+                .scheduleMs(Math.max(settings.checkpointDelayMs(), settings.retryDelayMs()), () -> releaseLog(log));
     }
 
     private void releaseLog(LogState log) {

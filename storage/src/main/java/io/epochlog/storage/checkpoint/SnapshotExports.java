@@ -150,7 +150,9 @@ public final class SnapshotExports {
         ProducerRunPolicy policy =
                 new ProducerRunPolicy(context.settings(), journal.getState().getFeatureVersion());
         export.estimatedBytes = estimateExportBytes(key.log().getStoredLog());
-        long totalBytes = exports.values().stream().mapToLong(other -> other.estimatedBytes).sum();
+        long totalBytes = exports.values().stream()
+                .mapToLong(other -> other.estimatedBytes)
+                .sum();
         if (!journal.getDiskSpace().hasCatchUpSpace(totalBytes)
                 && key.log().getStoredLog().startProducers().runs().stream().anyMatch(policy::isLarge)) {
             // The file could use up the reserve, which elections and retention need.
@@ -207,7 +209,9 @@ public final class SnapshotExports {
     }
 
     private void removeExportIfIdle(Key key, Export export) {
-        long remainingMs = export.requesters.isEmpty() ? export.lastUseMs + IDLE_TIMEOUT_MS - context.loop().getMonotonicMs() : IDLE_TIMEOUT_MS;
+        long remainingMs = export.requesters.isEmpty()
+                ? export.lastUseMs + IDLE_TIMEOUT_MS - context.loop().getMonotonicMs()
+                : IDLE_TIMEOUT_MS;
         if (remainingMs > 0) {
             context.loop().scheduleMs(remainingMs, () -> removeExportIfIdle(key, export));
         } else {

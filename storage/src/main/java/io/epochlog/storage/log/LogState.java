@@ -295,8 +295,11 @@ public final class LogState {
 
     /** Returns the end of the last segment that ends at or below the log start, or else the start of the first. */
     public RetentionMark getExpiredEnd() {
-        int count = storedLog.segments().size() - storedLog.listSegmentsFrom(logStartOffset).size();
-        return count == 0 ? storedLog.start() : storedLog.segments().get(count - 1).marks().getLast();
+        int count = storedLog.segments().size()
+                - storedLog.listSegmentsFrom(logStartOffset).size();
+        return count == 0
+                ? storedLog.start()
+                : storedLog.segments().get(count - 1).marks().getLast();
     }
 
     /** Returns the size of the batches that are in no segment. */

@@ -1,10 +1,10 @@
 package io.epochlog.storage.log;
 
-import java.util.List;
-import io.epochlog.storage.snapshot.ProducerSnapshot;
-import io.epochlog.storage.snapshot.ProducerRun;
-import io.epochlog.storage.segment.Segment;
 import io.epochlog.storage.reader.StoredLog;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.snapshot.ProducerRun;
+import io.epochlog.storage.snapshot.ProducerSnapshot;
+import java.util.List;
 
 /**
  * The start snapshot with which a checkpoint can drop a log's first segments without reading them.
@@ -14,10 +14,15 @@ import io.epochlog.storage.reader.StoredLog;
  * @param createdRuns the runs of {@code snapshot} that the log did not have; small ones are not synced yet
  */
 public record PreparedDrop(
-        long generation, long startOffset, int featureVersion, ProducerSnapshot snapshot, List<ProducerRun> createdRuns) {
+        long generation,
+        long startOffset,
+        int featureVersion,
+        ProducerSnapshot snapshot,
+        List<ProducerRun> createdRuns) {
 
     PreparedDrop replaceProducerRuns(List<ProducerRun> inputs, ProducerRun merged) {
-        return new PreparedDrop(generation, startOffset, featureVersion, snapshot.replaceRuns(inputs, merged), createdRuns);
+        return new PreparedDrop(
+                generation, startOffset, featureVersion, snapshot.replaceRuns(inputs, merged), createdRuns);
     }
 
     /** Returns whether {@code log} still has the segment boundaries and the runs on which the snapshot relies. */
@@ -27,6 +32,7 @@ public record PreparedDrop(
         return log.start().offset() == startOffset
                 && !segments.isEmpty()
                 && segments.getFirst().endOffset() == snapshot.offset()
-                && snapshot.listRuns().stream().allMatch(run -> createdRuns.contains(run) || existingRuns.contains(run));
+                && snapshot.listRuns().stream()
+                        .allMatch(run -> createdRuns.contains(run) || existingRuns.contains(run));
     }
 }

@@ -1,18 +1,9 @@
 package io.epochlog.storage.reader;
 
-import org.jspecify.annotations.Nullable;
-import io.epochlog.storage.segment.SegmentIndex;
-import io.epochlog.storage.segment.Segment;
-import io.epochlog.storage.common.ReadResult;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.NavigableSet;
-import java.util.NavigableMap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.api.BatchCopy;
 import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.producer.BatchDigest;
 import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.ProducerEntry;
@@ -20,12 +11,21 @@ import io.epochlog.storage.producer.RecordDigests;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordCursor;
 import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.storage.segment.Segment;
+import io.epochlog.storage.segment.SegmentIndex;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +62,8 @@ public final class BatchDigestReader {
     void addDigests(Collection<ProducerEntry> entries) {
         NavigableMap<Long, ProducerEntry> entriesByOffset = new TreeMap<>();
         entries.forEach(entry -> entry.listBatches().forEach(batch -> entriesByOffset.put(batch.baseOffset(), entry)));
-        NavigableMap<Long, ProducerEntry> unreadEntries = entriesByOffset.tailMap(log.start().offset(), true);
+        NavigableMap<Long, ProducerEntry> unreadEntries =
+                entriesByOffset.tailMap(log.start().offset(), true);
         List<Map.Entry<Long, ProducerEntry>> damagedEntries = new ArrayList<>();
         while (!unreadEntries.isEmpty()) {
             long offset = unreadEntries.firstKey();
@@ -74,14 +75,19 @@ public final class BatchDigestReader {
                 result.releaseBuffer();
             } catch (DamagedDataException e) {
                 damageListener.accept(e);
-                LOG.debug("Cannot read offset={} of partition={} for its digest: {}", offset, partitionId, e.getMessage());
+                LOG.debug(
+                        "Cannot read offset={} of partition={} for its digest: {}",
+                        offset,
+                        partitionId,
+                        e.getMessage());
                 endOffset = Math.max(endOffset, findDamageEndOffset(offset));
                 unreadEntries.headMap(endOffset).forEach((key, entry) -> damagedEntries.add(Map.entry(key, entry)));
             }
             unreadEntries.headMap(endOffset).clear();
         }
         damagedEntries.stream()
-                .sorted(Comparator.comparing(damaged -> damaged.getKey() < damaged.getValue().getLastBaseOffset()))
+                .sorted(Comparator.comparing(
+                        damaged -> damaged.getKey() < damaged.getValue().getLastBaseOffset()))
                 .limit(MAX_SALVAGE_COUNT - salvageCount)
                 .forEachOrdered(damaged -> addSalvagedDigest(damaged.getValue(), damaged.getKey()));
     }
@@ -166,7 +172,7 @@ public final class BatchDigestReader {
         try (RecordCursor cursor = new RecordCursor(batch)) {
             entry.setDigest(
                     header.baseOffset(), BatchDigest.computeFrom(cursor, header).withCorrected(corrected));
-            
+
         } catch (RecordFormatException e) {
             LOG.warn("Cannot decode offset={} of partition={}: {}", header.baseOffset(), partitionId, e.getMessage());
         }

@@ -1,15 +1,13 @@
 package io.epochlog.storage.reader;
 
-import io.epochlog.storage.producer.DroppedTimestamps;
-import io.epochlog.storage.segment.IndexCursor;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.common.DamagedDataException;
+import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.ProducerTable;
 import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.segment.IndexCursor;
 import io.epochlog.storage.segment.IndexPage;
 import io.epochlog.storage.segment.IndexReader;
 import io.epochlog.storage.segment.Segment;
@@ -25,8 +23,10 @@ import io.epochlog.storage.snapshot.ProducerSnapshot;
 import io.epochlog.storage.snapshot.ProducerTableBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,7 +178,8 @@ public record StoredProducers(
      */
     public ProducerSnapshot advanceSnapshot(long offset, ProducerRunWriter writer)
             throws IOException, DamagedDataException {
-        long maxProducerCount = (long) MAX_LARGE_RUNS_PER_FLUSH * writer.getPolicy().getLargeEntryCount();
+        long maxProducerCount =
+                (long) MAX_LARGE_RUNS_PER_FLUSH * writer.getPolicy().getLargeEntryCount();
         ProducerSnapshot result =
                 runQuery(offset, snapshot -> writeSnapshot(snapshot, offset, writer, maxProducerCount, false));
         // Each checkpoint repeats the ID ranges in the manifest. A small run is cheap to read instead, and this

@@ -1,17 +1,18 @@
 package io.epochlog.storage.checkpoint;
 
-import io.epochlog.runtime.disk.Disk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
-import io.epochlog.storage.producer.SegmentDropMatchTest;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.storage.StoreFixture;
+import io.epochlog.storage.TestBatches;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.StorageSettings;
-import io.epochlog.storage.TestBatches;
-import io.epochlog.storage.StoreFixture;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.epochlog.storage.producer.SegmentDropMatchTest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Retention of one log must not fill the segments of slow logs with padding. */
 class DropPacerTest {
@@ -44,7 +45,9 @@ class DropPacerTest {
         fixture.forceCheckpoint();
 
         // Each file has a last, partial block at any checkpoint rate.
-        assertThat(fixture.listFiles(".segment").stream().mapToLong(path -> fixture.disk.getFileSize(path) - Disk.BLOCK_SIZE).sum())
+        assertThat(fixture.listFiles(".segment").stream()
+                        .mapToLong(path -> fixture.disk.getFileSize(path) - Disk.BLOCK_SIZE)
+                        .sum())
                 .isBetween(batchBytes / 2, 2 * batchBytes);
     }
 
@@ -88,7 +91,8 @@ class DropPacerTest {
     @CanIgnoreReturnValue
     private long appendToSlowLogs() {
         return slowLogs.stream()
-                .mapToLong(log -> TestBatches.appendBatch(log, TestBatches.Sequence.NONE, 1, 100).remaining())
+                .mapToLong(log -> TestBatches.appendBatch(log, TestBatches.Sequence.NONE, 1, 100)
+                        .remaining())
                 .sum();
     }
 }

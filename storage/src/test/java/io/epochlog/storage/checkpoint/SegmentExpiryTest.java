@@ -1,24 +1,25 @@
 package io.epochlog.storage.checkpoint;
 
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import io.epochlog.storage.snapshot.LogSnapshot;
-import io.epochlog.storage.producer.ProducerEntry;
-import io.epochlog.storage.producer.BatchMatch;
-import io.epochlog.storage.producer.SegmentDropMatchTest;
-import io.epochlog.storage.api.PartitionLog;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.testkit.AccessCounts;
-import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.StoreFixture;
 import io.epochlog.storage.SyntheticLogs;
 import io.epochlog.storage.TestBatches;
-import io.epochlog.storage.StoreFixture;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.producer.ProducerEntry;
+import io.epochlog.storage.producer.SegmentDropMatchTest;
+import io.epochlog.storage.snapshot.LogSnapshot;
+import io.epochlog.testkit.AccessCounts;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** No checkpoint waits for work that grows with the expired data, and no digest is omitted for that. */
 class SegmentExpiryTest {
@@ -34,7 +35,9 @@ class SegmentExpiryTest {
     @Test
     void checkpointsDoBoundedWorkWhileTerabytesExpire() throws IOException {
         fixture.openStore();
-        List<PartitionId> partitionIds = IntStream.range(0, LOG_COUNT).mapToObj(StoreFixture::createPartitionId).toList();
+        List<PartitionId> partitionIds = IntStream.range(0, LOG_COUNT)
+                .mapToObj(StoreFixture::createPartitionId)
+                .toList();
         partitionIds.forEach(partitionId -> fixture.observeLog(partitionId).startEpoch(1));
         fixture.awaitDurable();
         fixture.node.kill();
@@ -55,11 +58,12 @@ class SegmentExpiryTest {
             fixture.waitUntil(() -> counts.getReadCount() > 0);
             // The stall separates the reads of the checkpoint from those of the next steps.
             fixture.node.stallLoops("storage-expiry-", STALL_MS);
-            
+
             counts.resetCounts();
             long operationCount = countOperationsExceptDeletions();
             for (int count = 0; count < 10; count++) {
-                TestBatches.appendBatch(liveLog, new TestBatches.Sequence(1, 0, (int) liveLog.getLogEndOffset()), 1, VALUE_BYTES);
+                TestBatches.appendBatch(
+                        liveLog, new TestBatches.Sequence(1, 0, (int) liveLog.getLogEndOffset()), 1, VALUE_BYTES);
             }
             fixture.runCheckpoint();
 
@@ -68,7 +72,6 @@ class SegmentExpiryTest {
             int remainingCount = countSyntheticSegments();
             assertThat(segmentCount - remainingCount).isBetween(1, SEGMENTS_PER_STEP);
             segmentCount = remainingCount;
-            
         }
         fixture.waitUntil(() -> fixture.listFiles(".segment").size() == 1);
         assertThat(fixture.readLog(liveLog)).hasSize((int) liveLog.getLogEndOffset());
@@ -144,7 +147,8 @@ class SegmentExpiryTest {
         small.evictCache();
 
         for (int offset = 0; offset < batches.size(); offset++) {
-            assertThat(SegmentDropMatchTest.matchBatch(small, batches.get(offset))).isEqualTo(new BatchMatch.Stored(offset, offset + 1));
+            assertThat(SegmentDropMatchTest.matchBatch(small, batches.get(offset)))
+                    .isEqualTo(new BatchMatch.Stored(offset, offset + 1));
         }
     }
 
@@ -159,7 +163,8 @@ class SegmentExpiryTest {
         fixture.evictCache();
 
         assertThat(fixture.listFiles(".producers")).isEmpty();
-        assertThat(SegmentDropMatchTest.matchBatch(fixture, batches.getFirst())).isEqualTo(new BatchMatch.Absent(false));
+        assertThat(SegmentDropMatchTest.matchBatch(fixture, batches.getFirst()))
+                .isEqualTo(new BatchMatch.Absent(false));
     }
 
     @Test
@@ -170,7 +175,8 @@ class SegmentExpiryTest {
         small.forceCheckpoint();
         SegmentDropMatchTest.expireRecords(small);
 
-        assertThat(small.<@Nullable LogSnapshot>awaitResult(log::createSnapshot)).isNull();
+        assertThat(small.<@Nullable LogSnapshot>awaitResult(log::createSnapshot))
+                .isNull();
         assertThat(log.isLogStartInUse()).isTrue();
         small.forceCheckpoint();
 
@@ -184,7 +190,8 @@ class SegmentExpiryTest {
         List<ByteBuffer> batches = new ArrayList<>();
         for (int producerId = 0; producerId < producerCount; producerId++) {
             for (int sequence = 0; sequence < ProducerEntry.MAX_BATCH_COUNT; sequence++) {
-                batches.add(TestBatches.appendBatch(fixture.getLog(), new TestBatches.Sequence(producerId, 0, sequence), 1, VALUE_BYTES));
+                batches.add(TestBatches.appendBatch(
+                        fixture.getLog(), new TestBatches.Sequence(producerId, 0, sequence), 1, VALUE_BYTES));
             }
         }
         fixture.evictCache();
@@ -194,7 +201,8 @@ class SegmentExpiryTest {
 
     private void assertRetriesAreRecognized(List<ByteBuffer> batches) {
         for (int offset = 0; offset < batches.size(); offset++) {
-            assertThat(SegmentDropMatchTest.matchBatch(fixture, batches.get(offset))).isEqualTo(new BatchMatch.Stored(offset, offset + 1));
+            assertThat(SegmentDropMatchTest.matchBatch(fixture, batches.get(offset)))
+                    .isEqualTo(new BatchMatch.Stored(offset, offset + 1));
         }
     }
 
@@ -204,7 +212,13 @@ class SegmentExpiryTest {
     }
 
     private long findStoredStartOffset() {
-        return fixture.loadDirectory().getCheckpoint().logs().getFirst().storedLog().start().offset();
+        return fixture.loadDirectory()
+                .getCheckpoint()
+                .logs()
+                .getFirst()
+                .storedLog()
+                .start()
+                .offset();
     }
 
     private int countSyntheticSegments() {
