@@ -24,9 +24,11 @@ A checkpoint read the whole index of each expired segment, and made five passes 
 
 A log has one step at a time, so a result is always derived from stored files. The checkpoint discards it after a truncation, a snapshot, a repair of the start, a finalization, an
 extension of its last segment, or a merge of its runs. Without the last check, `mergeDuringAStepInvalidatesItsResult` loses the producer state.
-`SegmentExpiryTest` drops 4.3 TB under appends: no checkpoint reads anything, or makes 100 disk operations.
+`SegmentExpiryTest` drops 4.3 TB under appends: no checkpoint reads anything, or makes 100 disk operations besides the deletions that follow it.
 
 Wrong guess: that each step could wait 5 s for its checkpoint. Four scenario tests showed that a backlog then frees space too slowly, so a step that ends at a limit requests one at once.
+So does any step on a full disk, although that alone did not stop a full follower in `DiskReserveTest` from using its last block. The cause was its estimate of spare space, which ignored the padding
+of the simulator's 1 KiB chunks: its free space already fell to 38 KB of a reserve of 256 KiB before this change. With the padding, the lowest sample is 116 KB.
 
 Remaining: the checkpoint that applies a repaired start snapshot still verifies the recent snapshot. Steps are not throttled; there are two at a time by default.
 

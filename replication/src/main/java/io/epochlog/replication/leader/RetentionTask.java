@@ -141,8 +141,9 @@ public final class RetentionTask {
                         findDueOffset(
                                 leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
+                // A follower with a full disk needs the expiry before it can copy anything.
                 if (offset > leader.getLog().getLogStartOffset()
-                        && !leader.getLog().isLogStartInUse()) {
+                        && (!leader.getLog().isLogStartInUse() || leader.hasFullFollower())) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
             }

@@ -1,6 +1,7 @@
 package io.epochlog.storage.checkpoint;
 
 import io.epochlog.storage.cache.TailCache;
+import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreState;
@@ -87,11 +88,12 @@ public final class DiskSpaceMonitor {
                 : -1;
     }
 
-    /** A checkpoint copies the WAL's batches before it frees anything, so those count as written. */
+    /** A checkpoint copies the WAL's batches before it frees anything, so those count as written, in padded chunks. */
     private long getSpareBytes() {
         long unmeasuredBytes = walAddress - measuredWalAddress;
         long uncheckpointedBytes = walAddress - measuredCheckpointAddress;
-        return usableBytes - unmeasuredBytes - uncheckpointedBytes;
+        int chunkBytes = context.settings().chunkBytes();
+        return usableBytes - unmeasuredBytes - uncheckpointedBytes * FileIo.alignUp(chunkBytes) / chunkBytes;
     }
 
     public long getReserveBytes() {

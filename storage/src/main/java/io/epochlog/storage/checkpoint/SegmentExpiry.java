@@ -160,8 +160,9 @@ public final class SegmentExpiry {
         journal.getState().markDirty(log);
         drop.createdRuns().forEach(run -> journal.getState().addOfferedFile(run.getPath(partitionId), partitionId));
         journal.getCheckpointer().awaitCheckpoint(() -> releaseLog(log));
-        if (drop.snapshot().offset() < result.endOffset()) {
-            // The log's next step waits for this checkpoint.
+        if (drop.snapshot().offset() < result.endOffset()
+                || journal.getDiskSpace().isDiskFull()) {
+            // The log's next step, or the writes, wait for this checkpoint.
             journal.getCheckpointer().requestCheckpoint(() -> {});
         } else {
             pacer.addLog(log);
