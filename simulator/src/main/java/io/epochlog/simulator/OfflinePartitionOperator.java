@@ -1,5 +1,6 @@
 package io.epochlog.simulator;
 
+import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -10,10 +11,11 @@ import io.epochlog.storage.api.PartitionLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * R16: after a recovery, two reports of a lost log also fit an ISR that lost acknowledged records, so the partition needs a forced
- * election. This operator forces it only if an earlier one can have emptied the second log, and only if it exempts no record from the checks.
+ * election. This operator forces it only if an earlier one can have emptied the second log, or if the logs are ambiguous, and only if it exempts no record from the checks.
  */
 record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker) {
     /** Longer than the declarations take to commit. */
@@ -21,7 +23,7 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
 
     void checkPartition(PartitionId partitionId) {
         PartitionState state = Objects.requireNonNull(cluster.getImage().findPartition(partitionId));
-        if (state.leader() != null || !state.hasRecoveredMember() || state.lastForcedEpoch() < 0) {
+        if (state.leader() != null || !state.hasOutdatedMember()) {
             return;
         }
         List<SimulatedBroker> brokers = state.replicas().stream()
@@ -31,7 +33,10 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
         long lostLogCount = brokers.stream()
                 .filter(broker -> broker.node().getController().isLogLost(partitionId))
                 .count();
-        if (lostLogCount >= 2 && isHighestLogComplete(partitionId, brokers)) {
+        boolean needsElection = lostLogCount == 0
+                ? areLogsAmbiguous(state, listLogs(partitionId, brokers))
+                : lostLogCount >= 2 && state.hasRecoveredMember() && state.lastForcedEpoch() >= 0;
+        if (needsElection && isHighestLogComplete(partitionId, brokers)) {
             int senderId = brokers.getFirst().getBrokerId();
             ForcedElectionFault.declareReplacedProcessesStopped(cluster, senderId);
             cluster.getSimulation().scheduleMs(DECLARATION_DELAY_MS, () -> forceElection(partitionId, senderId));
@@ -45,12 +50,33 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 reply -> cluster.getTimeline().recordEvent(partitionId, "forced election after a recovery: " + reply));
     }
 
+    /** The case of docs/metadata-recovery.md: two logs share a record at the end offset of the one with the only highest epoch. */
+    private static boolean areLogsAmbiguous(PartitionState state, List<PartitionLog> logs) {
+        if (logs.size() != state.replicas().size()) {
+            return false;
+        }
+        LogPosition highestEnd = logs.getLast().getEndPosition();
+        List<PartitionLog> olderLogs = logs.subList(0, logs.size() - 1);
+        List<Integer> tailEpochs = olderLogs.stream()
+                .filter(log -> log.getLogEndOffset() > highestEnd.offset())
+                .map(log -> log.getEpochHistory().findEpochAt(highestEnd.offset()))
+                .toList();
+        return olderLogs.getLast().getEndPosition().epoch() < highestEnd.epoch()
+                && (state.lastStart() == null || state.lastStart().epoch() < highestEnd.epoch())
+                && Set.copyOf(tailEpochs).size() < tailEpochs.size();
+    }
+
     private boolean isHighestLogComplete(PartitionId partitionId, List<SimulatedBroker> brokers) {
+        List<PartitionLog> logs = listLogs(partitionId, brokers);
+        return !logs.isEmpty() && checker.getCommittedLog(partitionId).isHeldBy(logs.getLast());
+    }
+
+    /** Returns the logs in ascending order of their end positions. */
+    private static List<PartitionLog> listLogs(PartitionId partitionId, List<SimulatedBroker> brokers) {
         return brokers.stream()
                 .map(broker -> broker.findLog(partitionId))
                 .filter(Objects::nonNull)
-                .max(Comparator.comparing(PartitionLog::getEndPosition))
-                .filter(checker.getCommittedLog(partitionId)::isHeldBy)
-                .isPresent();
+                .sorted(Comparator.comparing(PartitionLog::getEndPosition))
+                .toList();
     }
 }
