@@ -15,8 +15,10 @@ import tempfile
 import time
 import urllib.request
 
-COUNTERS = ("storage_wal_bytes", "storage_adopted_bytes", "storage_segment_reads", "catch_up_sent_bytes", "jvm_allocated_bytes")
-PROFILE_INTERVAL_US = 2000
+COUNTERS = ("storage_wal_bytes", "storage_adopted_bytes", "storage_segment_reads", "kafka_produce_batches",
+            "kafka_flood_pauses", "jvm_allocated_bytes")
+# A multiple of the kernel tick, which is the resolution of CPU timers.
+PROFILE_INTERVAL_US = 4000
 
 
 def read_counters(port):
@@ -96,6 +98,7 @@ def main():
         message_count = (last["storage_wal_bytes"] - first["storage_wal_bytes"]) / 1050 / 3
         print(f"msg/s={3 * message_count / elapsed_s:.0f} per message:",
               *(f"{name.removeprefix('storage_')}={(last.get(name, 0) - first.get(name, 0)) / message_count:.4g}" for name in COUNTERS))
+        print(*(re.sub(r"\s+", " ", line) for line in report.splitlines() if " s measure " in line), sep="\n")
         print_profile(directory / "profile", message_count)
 
 
