@@ -77,6 +77,11 @@ public final class MessageFraming {
         return message;
     }
 
+    /** Returns the size with header of the message that {@link #readMessage} found incomplete, or 0 if its header is. */
+    public int getIncompleteFrameBytes(ByteBuffer input) {
+        return input.remaining() < header.capacity() ? 0 : header.capacity() + input.getInt(input.position());
+    }
+
     private boolean isIntact(ByteBuffer message, int checksum) {
         return checksum == (computeChecksum(message) ^ receiveSalt);
     }

@@ -17,12 +17,11 @@ import io.epochlog.server.security.TlsContext;
 import io.epochlog.server.security.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * complete. The listener is null before an accepted connection's handshake and after the connection has ended.
  */
 final class PeerChannel implements PeerConnection {
-    private static final int MAX_READS_PER_EVENT = 16;
     /** Far above what any protocol's flow control allows; bounds the memory that a frozen peer can hold. */
     private static final int MAX_UNSENT_BYTES = 2 * PeerNetwork.MAX_MESSAGE_BYTES;
 
@@ -102,14 +100,11 @@ final class PeerChannel implements PeerConnection {
     /** Installs the pipeline. */
     void attachChannel(Channel socketChannel, @Nullable TlsContext tls) {
         Sockets.configureChannel(socketChannel);
-        socketChannel
-                .config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
-                                Sockets.MIN_READ_BYTES, Sockets.MIN_READ_BYTES, Sockets.MAX_READ_BYTES)
-                        .maxMessagesPerRead(MAX_READS_PER_EVENT));
+        PeerInput input = new PeerInput(socketChannel.alloc(), this::decodeInput);
+        socketChannel.config().setRecvByteBufAllocator(input.createReadAllocator(tls == null));
         channel = socketChannel;
         socketChannel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
-        socketChannel.pipeline().addLast(new Decoder());
+        socketChannel.pipeline().addLast(new InputHandler(input));
         if (tls != null) {
             tls.addHandler(socketChannel, loop);
         }
@@ -232,47 +227,60 @@ final class PeerChannel implements PeerConnection {
         abort(CloseReason.CLOSED);
     }
 
-    /** Splits the input into the handshake and messages. A message is passed on as a view of the read buffer. */
-    private final class Decoder extends ByteToMessageDecoder {
+    /** Implements {@link PeerInput.Decoder}. A message is passed on as a view of {@code input}. */
+    private int decodeInput(ByteBuf input) {
+        int requiredBytes = 0;
+        try {
+            if (!established && !closed) {
+                Handshake handshake = Handshake.readFrom(input);
+                if (handshake != null) {
+                    handshakeHandler.accept(handshake);
+                }
+            }
+            requiredBytes = deliverMessages(input);
+        } catch (MalformedDataException failure) {
+            reject(failure.getMessage());
+        } catch (RuntimeException | Error failure) {
+            loop.reportFailure(failure);
+        }
+        if (closed) {
+            input.skipBytes(input.readableBytes());
+        }
+        return requiredBytes;
+    }
 
-        Decoder() {
-            // By default the buffer keeps the delivered messages of 16 reads, and outgrows the allocator's pool.
-            setDiscardAfterReads(1);
+    private int deliverMessages(ByteBuf input) {
+        ByteBuffer frames = input.nioBuffer();
+        while (framing != null && listener != null) {
+            ByteBuffer message = framing.readMessage(frames);
+            if (message == null) {
+                if (frames.hasRemaining()) {
+                    listener.handlePartialMessage();
+                }
+                // With the next header, the next message's buffer can be allocated before its body is read.
+                return framing.getIncompleteFrameBytes(frames) + framing.getHeaderBytes();
+            }
+            input.skipBytes(input.readableBytes() - frames.remaining());
+            listener.handleMessage(message);
+        }
+        return 0;
+    }
+
+    private final class InputHandler extends ChannelInboundHandlerAdapter {
+        private final PeerInput input;
+
+        InputHandler(PeerInput input) {
+            this.input = input;
         }
 
         @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-            try {
-                if (!established && !closed) {
-                    Handshake handshake = Handshake.readFrom(input);
-                    if (handshake != null) {
-                        handshakeHandler.accept(handshake);
-                    }
-                }
-                deliverMessages(input);
-            } catch (MalformedDataException failure) {
-                reject(failure.getMessage());
-            } catch (RuntimeException | Error failure) {
-                loop.reportFailure(failure);
-            }
-            if (closed) {
-                input.skipBytes(input.readableBytes());
-            }
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            input.consumeBytes((ByteBuf) bytes);
         }
 
-        private void deliverMessages(ByteBuf input) {
-            ByteBuffer frames = input.nioBuffer();
-            while (framing != null && listener != null) {
-                ByteBuffer message = framing.readMessage(frames);
-                if (message == null) {
-                    if (frames.hasRemaining()) {
-                        listener.handlePartialMessage();
-                    }
-                    return;
-                }
-                input.skipBytes(input.readableBytes() - frames.remaining());
-                listener.handleMessage(message);
-            }
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            input.releaseBuffer();
         }
 
         @Override
