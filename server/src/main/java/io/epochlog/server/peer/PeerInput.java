@@ -33,7 +33,8 @@ final class PeerInput {
 
     /** With {@code plaintext}, the reads continue the incomplete message in place. */
     RecvByteBufAllocator createReadAllocator(boolean plaintext) {
-        return new AdaptiveRecvByteBufAllocator(Sockets.MIN_READ_BYTES, Sockets.MIN_READ_BYTES, Sockets.MAX_READ_BYTES) {
+        return new AdaptiveRecvByteBufAllocator(
+                Sockets.MIN_READ_BYTES, Sockets.MIN_READ_BYTES, Sockets.MAX_READ_BYTES) {
             @Override
             @SuppressWarnings("deprecation")
             public Handle newHandle() {
