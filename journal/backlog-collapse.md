@@ -1,0 +1,101 @@
+# Throughput under a backlog
+
+## Problem
+
+Three brokers held 600,000 messages of 1 KiB a second in large batches. Offered 900,000 on 48 partitions, they served under 400,000 at
+three times the CPU time per message. The suspicion was that batches of about 33 KB are written twice. There are three causes, and the
+largest is in the producers.
+
+All runs use `throughput` with light clients on tmpfs, on 32-core virtual machines that ran nothing else. Costs are µs of CPU time per
+acknowledged message. Profiles are single runs of one broker, by async-profiler; they end before the backlog is written, so they are not verified.
+
+```sh
+export PROFILER_LIBRARY=/path/to/libasyncProfiler.so EPOCHLOG_JVM_OPTIONS='-Xms6g -Xmx6g' DRAIN_TIMEOUT_S=1
+experiments/backlog-collapse/measure-backlog.py . 2 11 9 rate_per_broker=450000
+experiments/backlog-collapse/measure-backlog.py . 6 11 9 rate_per_broker=450000 \
+  partitions_per_broker=16 producers_per_broker=4 producer.buffer.memory=268435456
+```
+
+## 1. Producers run out of batch buffers (not fixed)
+
+The workload sets `batch.size` to 512 KiB and leaves `buffer.memory` at 32 MiB, so a producer has 64 buffers. Once none is free, the Java
+client's rules, which the light client follows, send every open batch at once. With 48 partitions the next records then take a buffer
+each, and the state persists: 12 producers had about 1,050 records outstanding in 768 buffers, or 1.4 per batch. Stock clients were not run.
+
+| 48 partitions, 12 producers, six cores per broker, before the changes below | Offered | Served | Outstanding records |
+|---|---|---|---|
+| 32 MiB | 900,000 | 340,000 to 347,000 | 1,050 |
+| 32 MiB, Kafka 4.4.0 with the benchmark's default settings, another machine | 900,000 | 58,000 to 61,000 | 880 |
+| 256 MiB, another machine | 1,350,000 | 629,000 to 658,000 | 2,900,000 |
+
+That also explains why Kafka's runs of this shape had never finished. Delaying acknowledgements cannot help, because the number of outstanding
+records is fixed. Not tried: a `throttle_time_ms` for pipelining producers of a busy broker, which would let all their buffers return.
+It would affect the main job's producers too, and the light client ignores that field.
+
+## 2. Checkpoints ended in the middle of a WAL file (fixed)
+
+A checkpoint adopts only full files. It copies the batches of the file at its cursor, and if they exceed a third of it, the next checkpoint
+copies the rest. It was meant to start just after a file's end, but the schedule was evaluated only when a frame became durable or a checkpoint
+ended. Under a backlog a frame has up to 32 MiB, half a file. Batches of 500 KB were thus written twice, which slowed the disk and enlarged the frames.
+
+The append that passes a file's end now triggers the evaluation. A checkpoint that has missed the first quarter of a file waits for its end,
+unless the interval is at its maximum. A test also found that a cursor exactly at a file's end left that file unadopted. The runs on real brokers precede that last correction.
+
+| | Bytes written twice, before | After | Segment writers' CPU, before | After |
+|---|---|---|---|---|
+| Two cores | 31% | 16%, 7% | 0.75 | 0.49, 0.25 |
+| Six cores, 48 partitions, 256 MiB | 24% | 4% | 0.68 | 0.27 |
+| `ExtentAdoptionTest`: 1, 13, 17 and 20 batches per sync, 36 per file | 26, 15, 5, 16% | 0, 4, 3, 6% | | |
+
+On a machine with a load average above 100, one run on one core still copied 28%. Checkpoints that retention requests still start anywhere.
+
+## 3. Followers copied each message into a growing buffer (fixed)
+
+Netty's decoder appended each read to a cumulation buffer. `PeerInput` allocates the incomplete message's final size, and a plaintext socket
+reads into it. Each read includes the next header, so consecutive large messages are never copied. With TLS, one copy remains.
+The copy took 0.33 of the state thread's 3.9 on two cores, and 0.26 of 3.6 on six. It has left the profile. On six cores the thread's
+total did not fall (3.9), because its other copies were slower in that run.
+
+## Both changes
+
+Two cores per broker, 900,000 offered until 10 s into the 20 measured, alternating. The backlog lasted throughout. The changes were not timed separately.
+
+```sh
+bench/run-target throughput --work-directory /dev/shm --set rate_per_broker=40000 --set burst=1000:20:7.5 \
+  --set warmup_s=10 --set duration_s=20 --set max_p99_ms=none --set max_stall_ms=none
+```
+
+| | Served, thousands per second | CPU | Seconds that the vCPUs waited for the host |
+|---|---|---|---|
+| Before | 513, 531, 480 | 9.0, 8.9, 9.7 | 5, 1, 20 |
+| After | 579, about 511, 547 | 8.3, unknown, 8.5 | 0, 48, 6 |
+
+Five runs verified all 14.7 million records. The second run after the changes was ended by a 55 s limit while it drained.
+
+**The target is not demonstrated.** It is 95% of the highest rate under 1.5 times that load, and a p99 that returns. The highest rate was not
+measured on these machines; against the 600,000 of another, these runs served 85 to 96%. No run lasted until the p99 had returned. Some
+producers lagged by up to 17 s while others kept up, for an unknown reason. `bench/run-target backlog` is the longer form of this run.
+
+## Copies of a byte
+
+Costs on two cores before the changes, in a broker that leads a third of the bytes that it stores.
+
+| Copy | Per produced byte | Cost | Needed |
+|---|---|---|---|
+| Producer's socket to the read buffer | 1 | 0.24 | Yes |
+| Read buffer to the request's heap array, which grows by doubling | 1 to 2 | 0.2 to 0.3 | No, but doubling bounds the memory that a client can reserve |
+| Request or peer message to the tail cache | 3 | 0.43 | Not if sockets read into the cache, before validation |
+| Tail cache to the WAL | 3 | 1.31 | Only on tmpfs; a disk uses DMA |
+| Tail cache to peer messages and Fetch responses | 3 | 0.52 | No, if blocks stay pinned until they are sent |
+| Those to the sockets | 3 | 0.93 | Yes |
+| Peer's socket to the read buffer | 2 | 0.39 | Yes |
+| Read buffer to the cumulation | 2 | 0.33 | Removed |
+| Tail cache to a chunk, and that to the segment | 1.9 | 0.49 | Mostly removed |
+
+## Wrong guesses and traps
+
+- Batches near the 32 KiB threshold were not the cause. They had 1.4 records in one case, and 200 to 500 in the other.
+- The limit on heavy clients was suspected of slowing single producers. Its counter stayed at 0 in the one run that read it.
+- A virtual machine's first touch of memory made tmpfs writes several times slower, and two cores served 170,000 to 190,000. It looks like a collapse.
+  Fill and empty the tmpfs before a run. The first row of the first table was measured without that.
+- A CPU timer has the resolution of the kernel's tick. An interval of 2 ms halved every cost.
