@@ -109,6 +109,7 @@ class ProducerStateTest {
         fixture.forceCheckpoint();
         assertThat(fixture.listFiles(".segment")).isEmpty();
         fixture.restartAfterPowerLoss();
+        fixture.waitUntil(() -> fixture.listFiles(".segment").isEmpty());
         assertThat(checkSequence(0, 1)).isEqualTo(new SequenceCheck.Duplicate(10));
     }
 
