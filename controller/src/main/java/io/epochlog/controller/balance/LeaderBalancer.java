@@ -63,7 +63,7 @@ public final class LeaderBalancer {
                     && !detector.hasJustHandedOver(preferredId)
                     && !detector.isDiskFull(preferredId)
                     && moveToPreferred(batch, cursor)) {
-                receiver.recordMove(cursor);
+                receiver.recordMove(batch, cursor);
             }
         }
     }
@@ -123,11 +123,15 @@ public final class LeaderBalancer {
             roundCounted = false;
         }
 
-        void recordMove(PartitionId partitionId) {
+        void recordMove(WriteBatch batch, PartitionId partitionId) {
             window.recordMove(partitionId);
-            nextRoundMs = detector.getObservedMs() + ROUND_PAUSE_MS;
-            roundCount += roundCounted ? 0 : 1;
-            roundCounted = true;
+            if (!roundCounted) {
+                roundCounted = true;
+                roundCount++;
+                nextRoundMs = detector.getObservedMs() + ROUND_PAUSE_MS;
+                // Clients can arrive only after the commit, which is later than the observed time of the last tick.
+                batch.addCommitCallback(() -> nextRoundMs = detector.getObservedMs() + 1 + ROUND_PAUSE_MS);
+            }
             // The first rounds cause most of the compilation.
             deadlineMs = detector.getObservedMs() + MAX_ROUND_PAUSE_MS / roundCount;
         }
