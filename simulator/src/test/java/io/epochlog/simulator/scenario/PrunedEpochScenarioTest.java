@@ -104,8 +104,9 @@ final class PrunedEpochScenarioTest {
         scenario.sendRecords(A, 4);
         scenario.awaitLog("1:[0,7)", A);
         scenario.getNode(A).kill();
-        scenario.simulation.getNetwork().unblockAllLinks();
         scenario.awaitLeader(2, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        assertThat(scenario.getLog(B).getLogEndOffset()).isEqualTo(3);
         List<LogPosition> removedEnds = runEpochsWithoutFirstLeader(B, hasOldDisk);
 
         scenario.forceElection(3, A, B, C);
