@@ -21,7 +21,7 @@ Only the start of the first missed epoch tells a committed tail from a replaced 
 **Test.** The `forcedLeader...` cases of `PrunedEpochScenarioTest` and `LostLineageTest`.
 
 **Cost.** Up to 10 KB of controller state for each partition with an absent replica. Each broker has one more thread, holds up to
-100,000 entries, and rewrites one file at most once a second while such partitions change.
+100,000 entries ([since raised](metadata-decoder.md)), and rewrites one file at most once a second while such partitions change.
 
 **Attempts and remainder.** Two tests are expected to fail:
 

@@ -6,13 +6,12 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.RecordFile;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A small file in {@code metadata/} that is replaced shortly after each change, and whose loss is tolerated. Confined to the state thread. */
+/** A file in {@code metadata/} that is replaced shortly after each change, and whose loss is tolerated. Confined to {@code loop}. */
 final class BackgroundFile<T> {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundFile.class);
     private static final String DIRECTORY = "metadata";
@@ -23,21 +22,22 @@ final class BackgroundFile<T> {
     private final Disk disk;
     private final String path;
     private final Codec<T> codec;
-    private final Supplier<T> contentSource;
+    private final Supplier<Iterable<T>> contentSource;
     private boolean dirty;
     private boolean writePending;
 
-    /** {@code contentSource} returns a value that {@code diskLoop} may read. */
-    BackgroundFile(NodeRuntime runtime, EventLoop diskLoop, String name, Codec<T> codec, Supplier<T> contentSource) {
-        loop = runtime.loop();
+    /** {@code contentSource} returns the records, which a thread of this file reads. */
+    BackgroundFile(
+            NodeRuntime runtime, EventLoop loop, String name, Codec<T> codec, Supplier<Iterable<T>> contentSource) {
+        this.loop = loop;
         disk = runtime.disk();
         path = DIRECTORY + "/" + name;
-        this.diskLoop = diskLoop;
+        diskLoop = runtime.threads().startLoop(name);
         this.codec = codec;
         this.contentSource = contentSource;
     }
 
-    /** Passes the content to {@code consumer} if the file exists and is intact. Blocks. */
+    /** Passes the records to {@code consumer} if the file exists and is intact. Blocks. */
     void readContent(Consumer<T> consumer, String lossConsequence) {
         try {
             if (disk.exists(path) && !RecordFile.readRecords(disk, path, codec, consumer)) {
@@ -58,7 +58,7 @@ final class BackgroundFile<T> {
     }
 
     private void startWrite() {
-        T content = contentSource.get();
+        Iterable<T> content = contentSource.get();
         dirty = false;
         diskLoop.execute(() -> {
             boolean written = tryWriteFile(content);
@@ -71,10 +71,10 @@ final class BackgroundFile<T> {
         });
     }
 
-    private boolean tryWriteFile(T content) {
+    private boolean tryWriteFile(Iterable<T> content) {
         try {
             disk.createDirectories(DIRECTORY);
-            RecordFile.replaceFile(disk, path, codec, List.of(content)).close();
+            RecordFile.replaceFile(disk, path, codec, content).close();
             return true;
         } catch (IOException e) {
             LOG.debug("Cannot write {}; retrying in {} ms: {}", path, WRITE_DELAY_MS, e.toString());

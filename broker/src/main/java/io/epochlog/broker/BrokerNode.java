@@ -57,9 +57,9 @@ public final class BrokerNode {
         RepairPeers peers =
                 new AssignedRepairPeers(runtime, node.controller, node.replicas, store, store.getRepairSource());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
-        EventLoop diskLoop = runtime.threads().startLoop("lineages");
-        ObservedLineages observedLineages = new ObservedLineages(runtime, diskLoop);
-        node.controller.addMetadataListener(observedLineages::applyUpdate);
+        ObservedLineages observedLineages =
+                new ObservedLineages(runtime, node.controller.getDecoderLoop(), ObservedLineages.MAX_ENTRY_COUNT);
+        node.controller.setDecoderListener(observedLineages::applyUpdate);
         IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);
         node.store.setListener(cycle);
         store.startFileMonitors();

@@ -62,8 +62,14 @@ final class IncarnationCycle implements StorageListener {
         UUID clusterId = Objects.requireNonNull(controller.getImage().getClusterId());
         if (Generations.extractFromIncarnation(report.walPosition().incarnation())
                 < controller.getImage().getGeneration()) {
-            LineageReporter.reportLineages(store, observedLineages, controller);
+            LineageReporter.reportLineages(
+                    store, observedLineages, controller, () -> beginIncarnation(clusterId, identity, report));
+        } else {
+            beginIncarnation(clusterId, identity, report);
         }
+    }
+
+    private void beginIncarnation(UUID clusterId, BrokerIncarnation identity, DiskReport report) {
         store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
             if (registrationDue) {
                 register();

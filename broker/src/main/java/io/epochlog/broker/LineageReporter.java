@@ -27,13 +27,17 @@ final class LineageReporter {
     private LineageReporter() {}
 
     /** Call before any log is truncated. A lost request costs only precision: consumers are told an earlier divergence. */
-    static void reportLineages(LogStore store, ObservedLineages observed, ControllerChannel controller) {
+    static void reportLineages(
+            LogStore store, ObservedLineages observed, ControllerChannel controller, Runnable onSent) {
         sendEntries(
                 store.listPartitions(),
                 partitionId ->
                         listNewestEntries(store.getOrCreateLog(partitionId).getEpochHistory()),
                 controller);
-        sendEntries(observed.listPartitions(), observed::listEntries, controller);
+        observed.requestEntries(entries -> {
+            sendEntries(entries.keySet(), partitionId -> entries.getOrDefault(partitionId, List.of()), controller);
+            onSent.run();
+        });
     }
 
     private static void sendEntries(

@@ -38,6 +38,9 @@ final class ReplicaSet {
     private final LeaderSet leaders;
     private final FollowerSet followers;
     private @Nullable Runnable closeCallback;
+    /** Replicas that are not deleted yet, and whose records the updates omit. */
+    private final Set<PartitionId> unassignedIds = new TreeSet<>();
+
     private boolean closed;
 
     ReplicaSet(ReplicationContext context, Consumer<PartitionLeader> leadershipListener) {
@@ -72,6 +75,11 @@ final class ReplicaSet {
         leaders.recordMetadataUpdate();
         MetadataImage image = update.image();
         context.store().recordMetadataIndex(image.getIndex(), image.getHistory().getActivationStamp());
+        unassignedIds.retainAll(replicas.keySet());
+        unassignedIds.stream()
+                .filter(update::hasChangedPartition)
+                .toList()
+                .forEach(partitionId -> applyPartition(image, partitionId));
         Set<Integer> changedBrokerIds = new TreeSet<>();
         boolean topicsRemoved = false;
         for (MetadataRecord record : update.records()) {
@@ -130,7 +138,8 @@ final class ReplicaSet {
 
     private void applySettings(MetadataUpdate update, UUID topicId) {
         Topic topic = update.image().findTopic(topicId);
-        if (topic != null && update.previousImage().findTopic(topicId) != null) {
+        Topic previousTopic = update.previousImage().findTopic(topicId);
+        if (topic != null && previousTopic != null && !topic.config().equals(previousTopic.config())) {
             applyTopic(update.image(), topic);
         }
     }
@@ -155,7 +164,10 @@ final class ReplicaSet {
             }
             return;
         }
-        if (!isAssignedHere(state)) {
+        if (isAssignedHere(state)) {
+            unassignedIds.remove(partitionId);
+        } else {
+            unassignedIds.add(partitionId);
             PartitionLog log = context.store().findLog(partitionId);
             if (log == null || !LineageTruncation.isRequiredToDelete(log, state)) {
                 deleteReplica(partitionId, state.epoch());

@@ -20,6 +20,7 @@ import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.metadata.control.RetentionTimeSample;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -50,6 +51,8 @@ public final class ControllerClient implements ControllerChannel {
     private static final long DRAIN_REQUEST_TIMEOUT_MS = 60_000;
     private static final long WARNING_INTERVAL_MS = 10_000;
 
+    private static final int MAX_WAITING_PUSHES = 64;
+
     /** A burst of requests raises the batching delay of a quiet broker by less. */
     private static final long BUSY_DELAY_MS = 5;
 
@@ -62,6 +65,8 @@ public final class ControllerClient implements ControllerChannel {
     private final ControllerLinks links;
     private final MetadataStore store;
     private final Metrics.Counter recoveryCounter;
+    private final EventLoop decoderLoop;
+    private final DecoderQueue decoder;
     private final MetadataReplica replica;
     private final StabilityWaiters stabilityWaiters = new StabilityWaiters();
     private final LogStartWaiters logStartWaiters;
@@ -71,6 +76,7 @@ public final class ControllerClient implements ControllerChannel {
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private @Nullable MetadataFetcher fetcher;
     private Consumer<RetentionTimeSample> retentionTimeListener = _ -> {};
+    private Consumer<MetadataUpdate> decoderListener = _ -> {};
     private Runnable recoveryListener = () -> {};
     private int sequence;
     private boolean draining;
@@ -112,7 +118,9 @@ public final class ControllerClient implements ControllerChannel {
         this.controllers = links.getEndpoints();
         store = new MetadataStore(runtime, this::reportPersistence);
         logStartWaiters = new LogStartWaiters(store, links);
-        replica = new MetadataReplica(store, this::publishUpdate);
+        decoderLoop = runtime.threads().startLoop("decoder");
+        decoder = new DecoderQueue(runtime.loop(), decoderLoop);
+        replica = new MetadataReplica(runtime.nodeId(), store, decoder, this::publishChange);
         lastWarningMs = runtime.loop().getMonotonicMs();
     }
 
@@ -141,6 +149,15 @@ public final class ControllerClient implements ControllerChannel {
     /** R16: {@code listener} runs when a recovery has ended this incarnation, and must lead to a call of {@link #register}. */
     public void setRecoveryListener(Runnable listener) {
         recoveryListener = listener;
+    }
+
+    public EventLoop getDecoderLoop() {
+        return decoderLoop;
+    }
+
+    /** {@code listener} receives each published update on the decoder thread, with the records of all partitions. */
+    public void setDecoderListener(Consumer<MetadataUpdate> listener) {
+        decoderListener = listener;
     }
 
     @Override
@@ -373,7 +390,7 @@ public final class ControllerClient implements ControllerChannel {
         replica.setRegisteredGeneration(Generations.extractFromIndex(registered.imageIndex()));
         if (fetcher == null) {
             replica.raiseMinimumIndex(registered.imageIndex());
-            fetcher = new MetadataFetcher(runtime, controllers, settings, replica, registered.clusterId());
+            fetcher = new MetadataFetcher(runtime, controllers, settings, replica, decoder, registered.clusterId());
             fetcher.runTick(links.getActiveId());
         }
         fetcher.raiseTargetIndex(registered.imageIndex());
@@ -440,7 +457,22 @@ public final class ControllerClient implements ControllerChannel {
         }
     }
 
-    private void publishUpdate(MetadataUpdate update) {
+    /** A push only saves time: the fetcher obtains the deltas of one that is dropped or invalid. */
+    private void applyPush(ControllerMessage.Deltas push) {
+        if (decoder.getWaitingCount() < MAX_WAITING_PUSHES) {
+            replica.applyDeltas(
+                    push.copyDeltas(),
+                    new DecoderQueue.Completion(
+                            () -> {},
+                            failure ->
+                                    LOG.warn("Invalid metadata from the active controller: {}", failure.getMessage())));
+        }
+    }
+
+    private void publishChange(DecodedChange change) {
+        Consumer<MetadataUpdate> completeListener = decoderListener;
+        decoderLoop.execute(() -> completeListener.accept(change.completeUpdate()));
+        MetadataUpdate update = change.localUpdate();
         endRegistrationBefore(update.image().getGeneration());
         checkRegistrationInImage();
         confirmImage();
@@ -514,7 +546,7 @@ public final class ControllerClient implements ControllerChannel {
                 case ControllerMessage.HeartbeatAck ack -> handleAck(ack);
                 case ControllerMessage.ImageDurable(long imageIndex) -> logStartWaiters.raiseDurableIndex(imageIndex);
                 case ControllerMessage.ElectionsExpected expected -> electionWaiters.expectFailure(expected.broker());
-                case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
+                case ControllerMessage.Deltas deltas -> applyPush(deltas);
                 case ControllerMessage.Reply reply ->
                     requests.handleReply(reply, getImage().getIndex());
                 case ControllerMessage.Refused refused -> {

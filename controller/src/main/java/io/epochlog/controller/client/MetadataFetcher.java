@@ -20,12 +20,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Long-polls one controller for metadata, a standby if possible. Confined to the state thread. The active controller
  * states the current index in each heartbeat reply, so a silent source and a lagging one are detected in the same way.
  */
 final class MetadataFetcher implements PeerListener {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataFetcher.class);
     private static final int MAX_TIMEOUT_DOUBLINGS = 6;
 
     private final NodeRuntime runtime;
@@ -34,10 +37,14 @@ final class MetadataFetcher implements PeerListener {
 
     private final long timeoutTicks;
     private final MetadataReplica replica;
+    private final DecoderQueue decoder;
     private final UUID clusterId;
     private final Metrics.Counter replacementCounter;
     private @Nullable PeerConnection connection;
     private MetadataImage partialSnapshot = MetadataImage.EMPTY;
+    /** Whether the last response is still being decoded. The source does not lag meanwhile. */
+    private boolean decoding;
+
     private int nextChunkIndex;
     private int activeId = -1;
     private int attemptCount;
@@ -50,11 +57,13 @@ final class MetadataFetcher implements PeerListener {
             Map<Integer, Endpoint> controllers,
             ControllerClientSettings settings,
             MetadataReplica replica,
+            DecoderQueue decoder,
             UUID clusterId) {
         this.runtime = runtime;
         this.controllers = controllers;
         this.timeoutTicks = Math.max(1, settings.sourceTimeoutMs() / settings.heartbeatIntervalMs());
         this.replica = replica;
+        this.decoder = decoder;
         this.clusterId = clusterId;
         replacementCounter = runtime.metrics()
                 .createCounter("metadata_source_timeouts_total", "Metadata sources replaced because they lagged.");
@@ -70,7 +79,7 @@ final class MetadataFetcher implements PeerListener {
         if (!lagging) {
             stalledTicks = 0;
             timeoutDoublings = 0;
-        } else if (connection != null && ++stalledTicks > timeoutTicks << timeoutDoublings) {
+        } else if (connection != null && !decoding && ++stalledTicks > timeoutTicks << timeoutDoublings) {
             // The timeout doubles after each round of sources, so that a snapshot completes on a congested network.
             if (attemptCount % controllers.size() == 0) {
                 timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
@@ -106,11 +115,41 @@ final class MetadataFetcher implements PeerListener {
 
     @Override
     public void handleMessage(ByteBuffer bytes) {
-        switch (Objects.requireNonNull(connection).decodeMessage(ControllerMessage.CODEC, bytes)) {
-            case ControllerMessage.Deltas deltas -> replica.applyDeltas(deltas.deltas());
-            case ControllerMessage.SnapshotChunk chunk -> applyChunk(chunk);
+        PeerConnection source = Objects.requireNonNull(connection);
+        if (decoding) {
+            throw new MalformedDataException("a message on the METADATA service answers no request");
+        }
+        switch (source.decodeMessage(ControllerMessage.CODEC, bytes)) {
+            case ControllerMessage.Deltas deltas -> {
+                decoding = true;
+                replica.applyDeltas(deltas.copyDeltas(), createCompletion(source, this::fetchNext));
+            }
+            case ControllerMessage.SnapshotChunk chunk -> applyChunk(source, chunk);
             default -> throw new MalformedDataException("unexpected message on the METADATA service");
         }
+    }
+
+    /** Has no effect once {@code source} is closed. */
+    private DecoderQueue.Completion createCompletion(PeerConnection source, Runnable nextStep) {
+        return new DecoderQueue.Completion(
+                () -> {
+                    if (source.equals(connection)) {
+                        nextStep.run();
+                    }
+                },
+                failure -> {
+                    LOG.warn(
+                            "Invalid metadata from controllerId={}: {}",
+                            source.getRemoteNodeId(),
+                            failure.getMessage());
+                    if (source.equals(connection)) {
+                        closeConnection();
+                    }
+                });
+    }
+
+    private void fetchNext() {
+        decoding = false;
         stalledTicks = 0;
         sendFetch();
     }
@@ -120,19 +159,30 @@ final class MetadataFetcher implements PeerListener {
         stalledTicks = 0;
     }
 
-    private void applyChunk(ControllerMessage.SnapshotChunk chunk) {
+    private void applyChunk(PeerConnection source, ControllerMessage.SnapshotChunk chunk) {
         if (chunk.chunkIndex() != nextChunkIndex
                 || (nextChunkIndex > 0 && chunk.imageIndex() != partialSnapshot.getIndex())) {
             throw new MalformedDataException("chunkIndex=" + chunk.chunkIndex() + " of imageIndex=" + chunk.imageIndex()
                     + ", expected chunkIndex=" + nextChunkIndex);
         }
-        partialSnapshot = partialSnapshot.applyRecords(
-                chunk.imageIndex(), RecordList.decodePayload(chunk.records()).records());
-        if (++nextChunkIndex == chunk.chunkCount()) {
-            MetadataImage snapshot = partialSnapshot;
-            resetSnapshot();
-            replica.applySnapshot(snapshot);
+        decoding = true;
+        MetadataImage base = partialSnapshot;
+        ByteBuffer payload = RecordList.copyPayload(chunk.records());
+        decoder.<MetadataImage>submitJob(
+                () -> () -> base.applyRecords(
+                        chunk.imageIndex(), RecordList.decodePayload(payload).records()),
+                image -> partialSnapshot = source.equals(connection) ? image : partialSnapshot,
+                createCompletion(source, () -> completeChunk(source, chunk.chunkCount())));
+    }
+
+    private void completeChunk(PeerConnection source, int chunkCount) {
+        if (++nextChunkIndex != chunkCount) {
+            fetchNext();
+            return;
         }
+        MetadataImage snapshot = partialSnapshot;
+        resetSnapshot();
+        replica.applySnapshot(snapshot, createCompletion(source, this::fetchNext));
     }
 
     private void sendFetch() {
@@ -149,6 +199,7 @@ final class MetadataFetcher implements PeerListener {
     @Override
     public void handleClose(CloseReason reason) {
         connection = null;
+        decoding = false;
         stalledTicks = 0;
         resetSnapshot();
     }

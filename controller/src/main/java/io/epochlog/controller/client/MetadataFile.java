@@ -1,8 +1,8 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.controller.protocol.ControllerMessage.Delta;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.runtime.disk.DiskFile;
@@ -64,20 +64,18 @@ final class MetadataFile {
         return content;
     }
 
-    /** Makes {@code content} durable. {@code changes} lead to its image from that of the last call, or are null if unknown. */
-    void writeContent(Content content, @Nullable List<MetadataRecord> changes) throws IOException {
+    /** Makes {@code content} durable. {@code deltas} lead to its image from that of the last call, or are null if unknown. */
+    void writeContent(Content content, @Nullable List<Delta> deltas) throws IOException {
         RecordFile<FileEntry> openFile = file;
         file = null;
         try {
             if (openFile == null
-                    || changes == null
+                    || deltas == null
                     || !isAtPath(openFile)
                     || openFile.getSizeBytes() > rewriteThresholdBytes) {
                 rewriteFile(content);
             } else {
-                openFile.appendRecord(createEntry(
-                        content,
-                        new RecordList(changes).encodePayload(content.image().getFeatureVersion())));
+                appendDeltas(openFile, content, deltas);
                 openFile.sync();
                 if (isAtPath(openFile)) {
                     file = openFile;
@@ -103,6 +101,15 @@ final class MetadataFile {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** The payloads are written as received. The lost logs come last, because a flag is removed on the evidence of the newest image. */
+    private void appendDeltas(RecordFile<FileEntry> openFile, Content content, List<Delta> deltas) throws IOException {
+        for (Delta delta : deltas) {
+            openFile.appendRecord(new FileEntry(delta.index(), delta.records(), content.promisedGeneration(), null));
+        }
+        openFile.appendRecord(createEntry(
+                content, new RecordList(List.of()).encodePayload(content.image().getFeatureVersion())));
     }
 
     private void rewriteFile(Content content) throws IOException {

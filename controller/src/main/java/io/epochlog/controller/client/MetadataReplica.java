@@ -2,26 +2,25 @@ package io.epochlog.controller.client;
 
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
-import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.MetadataUpdate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's copy of the metadata, built from snapshots and from deltas that may arrive twice. Confined to the state
  * thread. The received image begins as the persisted one, and only its descendants replace it (R16). The published one
- * is the same, once it is recent enough (R13).
+ * is the same, once it is recent enough (R13). The decoder thread computes each image; it counts as received only when it is back here.
  */
 final class MetadataReplica {
-    private final Consumer<MetadataUpdate> listener;
+    private final int brokerId;
+    private final DecoderQueue decoder;
+    private final Consumer<DecodedChange> listener;
     private final MetadataStore store;
     private MetadataImage receivedImage;
     private MetadataImage publishedImage = MetadataImage.EMPTY;
@@ -31,7 +30,9 @@ final class MetadataReplica {
     /** That of the broker's logs, which at feature version 1 is the only one on disk. */
     private @Nullable UUID directoryClusterId;
 
-    MetadataReplica(MetadataStore store, Consumer<MetadataUpdate> listener) {
+    MetadataReplica(int brokerId, MetadataStore store, DecoderQueue decoder, Consumer<DecodedChange> listener) {
+        this.brokerId = brokerId;
+        this.decoder = decoder;
         this.store = store;
         receivedImage = store.getImage();
         this.listener = listener;
@@ -76,28 +77,29 @@ final class MetadataReplica {
     }
 
     /** Applies those deltas that continue the received image, and publishes them as one update. */
-    void applyDeltas(List<ControllerMessage.Delta> deltas) {
-        MetadataImage image = receivedImage;
-        List<MetadataRecord> records = new ArrayList<>();
-        for (ControllerMessage.Delta delta : deltas) {
-            if (delta.previousIndex() == image.getIndex()
-                    && delta.previousActivationId() == image.getHistory().getActivationId()
-                    && delta.index() > image.getIndex()) {
-                List<MetadataRecord> deltaRecords =
-                        RecordList.decodePayload(delta.records()).records();
-                image = image.applyRecords(delta.index(), deltaRecords);
-                records.addAll(deltaRecords);
-            }
-        }
-        boolean contiguous = publishedImage.getIndex() == receivedImage.getIndex();
-        advanceImage(image, contiguous ? records : null);
+    void applyDeltas(List<ControllerMessage.Delta> deltas, DecoderQueue.Completion completion) {
+        decoder.submitJob(() -> prepareDeltas(deltas), this::advanceImage, completion);
     }
 
-    void applySnapshot(MetadataImage image) {
-        advanceImage(image, null);
+    void applySnapshot(MetadataImage image, DecoderQueue.Completion completion) {
+        decoder.submitJob(() -> prepareSnapshot(image), this::advanceImage, completion);
     }
 
-    private void advanceImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
+    private @Nullable Supplier<DecodedChange> prepareDeltas(List<ControllerMessage.Delta> deltas) {
+        MetadataImage published = publishedImage;
+        MetadataImage received = receivedImage;
+        return deltas.stream().anyMatch(delta -> DecodedChange.continuesImage(delta, received))
+                ? () -> DecodedChange.createFromDeltas(published, received, deltas, brokerId)
+                : null;
+    }
+
+    private Supplier<DecodedChange> prepareSnapshot(MetadataImage image) {
+        MetadataImage published = publishedImage;
+        return () -> DecodedChange.createFromImage(published, image, brokerId);
+    }
+
+    private void advanceImage(DecodedChange change) {
+        MetadataImage image = change.getImage();
         if (image.getIndex() <= receivedImage.getIndex()
                 || image.getGeneration() < store.getGeneration()
                 || (image.getGeneration() > registeredGeneration
@@ -107,10 +109,9 @@ final class MetadataReplica {
         }
         receivedImage = image;
         if (isRecentEnough(image)) {
-            MetadataImage previousImage = publishedImage;
             publishedImage = image;
-            store.putImage(image, changes);
-            listener.accept(new MetadataUpdate(previousImage, image, changes != null ? changes : image.toRecords()));
+            store.putChange(change);
+            listener.accept(change);
         }
     }
 

@@ -1,10 +1,8 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.controller.protocol.ControllerMessage.Delta;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
@@ -24,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MetadataStore {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataStore.class);
-    private static final int MAX_PENDING_RECORDS = 50_000;
+    private static final long MAX_PENDING_BYTES = 8 << 20;
     private static final long RETRY_DELAY_MS = 500;
     private static final long FILE_CHECK_INTERVAL_MS = 500;
 
@@ -35,8 +33,9 @@ final class MetadataStore {
     private final Metrics.Counter failureCounter;
     private MetadataFile.Content content;
     /** The changes since the last write began, or null if the next one must write the whole image. */
-    private @Nullable List<MetadataRecord> pendingRecords;
+    private @Nullable List<Delta> pendingDeltas;
 
+    private long pendingBytes;
     private List<Runnable> pendingCallbacks = new ArrayList<>();
     private long persistedBarrier;
     private long persistedIndex;
@@ -102,15 +101,19 @@ final class MetadataStore {
         return logStartIndex;
     }
 
-    /** {@code changes} lead from the previous image to {@code image}, or are null after a snapshot. */
-    void putImage(MetadataImage image, @Nullable List<MetadataRecord> changes) {
-        if (changes == null || changes.stream().anyMatch(this::raisesLogStart)) {
+    void putChange(DecodedChange change) {
+        MetadataImage image = change.getImage();
+        if (change.raisesLogStart()) {
             logStartIndex = image.getIndex();
         }
-        if (changes == null || pendingRecords == null || pendingRecords.size() + changes.size() > MAX_PENDING_RECORDS) {
-            pendingRecords = null;
+        List<Delta> deltas = change.deltas();
+        if (deltas == null || pendingDeltas == null || pendingBytes > MAX_PENDING_BYTES) {
+            pendingDeltas = null;
         } else {
-            pendingRecords.addAll(changes);
+            pendingDeltas.addAll(deltas);
+            pendingBytes += deltas.stream()
+                    .mapToLong(delta -> delta.records().remaining())
+                    .sum();
         }
         putContent(new MetadataFile.Content(image, content.promisedGeneration(), content.lostLogs()));
     }
@@ -153,15 +156,16 @@ final class MetadataStore {
             return;
         }
         MetadataFile.Content writtenContent = content;
-        List<MetadataRecord> changes = pendingRecords;
+        List<Delta> deltas = pendingDeltas;
         List<Runnable> callbacks = pendingCallbacks;
-        pendingRecords = new ArrayList<>();
+        pendingDeltas = new ArrayList<>();
+        pendingBytes = 0;
         pendingCallbacks = new ArrayList<>();
         dirty = false;
         writing = true;
         diskLoop.execute(() -> {
             try {
-                file.writeContent(writtenContent, changes);
+                file.writeContent(writtenContent, deltas);
                 loop.execute(() -> completeWrite(writtenContent.image(), callbacks));
             } catch (IOException e) {
                 loop.execute(() -> retryWrite(e, callbacks));
@@ -187,15 +191,6 @@ final class MetadataStore {
         content = newContent;
         dirty = true;
         flushIfAwaited();
-    }
-
-    private boolean raisesLogStart(MetadataRecord record) {
-        if (!(record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state))
-                || state.minLogStartOffset() == 0) {
-            return false;
-        }
-        PartitionState previousState = getImage().findPartition(partitionId);
-        return previousState == null || state.minLogStartOffset() > previousState.minLogStartOffset();
     }
 
     private void flushIfAwaited() {

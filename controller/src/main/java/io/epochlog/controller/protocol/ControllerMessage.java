@@ -74,7 +74,18 @@ public sealed interface ControllerMessage {
 
     /** Consecutive deltas. */
     @WireTag(6)
-    record Deltas(List<Delta> deltas) implements ControllerMessage {}
+    record Deltas(List<Delta> deltas) implements ControllerMessage {
+        /** Returns copies that outlive the message's buffer. */
+        public List<Delta> copyDeltas() {
+            return deltas.stream()
+                    .map(delta -> new Delta(
+                            delta.previousIndex(),
+                            delta.index(),
+                            RecordList.copyPayload(delta.records()),
+                            delta.previousActivationId()))
+                    .toList();
+        }
+    }
 
     /** A part of the records that rebuild the image at {@code imageIndex}, as a {@link RecordList}'s payload. */
     @WireTag(7)

@@ -51,6 +51,11 @@ public record RecordList(List<MetadataRecord> records) {
                 .toList();
     }
 
+    /** Returns a copy that outlives the message of {@code payload}. */
+    public static ByteBuffer copyPayload(ByteBuffer payload) {
+        return ByteBuffer.allocate(payload.remaining()).put(payload.duplicate()).flip();
+    }
+
     private static Payload compressRecords(ByteBuffer encoded) {
         if (encoded.remaining() < MIN_COMPRESSED_BYTES) {
             return new Payload(false, encoded);

@@ -6,6 +6,7 @@ import io.epochlog.controller.TestBroker;
 import io.epochlog.controller.TestCluster;
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.controller.common.ControllerSettings;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.WalPosition;
@@ -32,7 +33,13 @@ class MetadataDistributionTest {
         long activeSnapshotCount = activeMetrics.getCount(SNAPSHOTS);
         cluster.startBrokers(7);
         MetadataUpdate first = cluster.getBroker(7).updates.getFirst();
-        assertThat(first.records()).isEqualTo(first.image().toRecords());
+        assertThat(first.records())
+                .isEqualTo(first.image().toRecords().stream()
+                        .filter(record -> !(record instanceof MetadataRecord.PutPartition))
+                        .toList());
+        assertThat(first.changedPartitionsByTopicId().values())
+                .singleElement()
+                .matches(indexes -> indexes.cardinality() == 20);
         assertThat(first.image().findBroker(7)).isNotNull();
         assertThat(activeMetrics.getCount(SNAPSHOTS)).isEqualTo(activeSnapshotCount);
 

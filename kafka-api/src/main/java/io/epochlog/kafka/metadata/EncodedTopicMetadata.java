@@ -49,8 +49,8 @@ final class EncodedTopicMetadata {
         this.version = version;
     }
 
-    void markPartitionChanged(int partitionIndex) {
-        changedPartitions.set(partitionIndex);
+    void markPartitionsChanged(BitSet partitionIndexes) {
+        changedPartitions.or(partitionIndexes);
         envelope = null;
     }
 

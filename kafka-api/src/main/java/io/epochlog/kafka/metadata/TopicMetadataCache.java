@@ -23,14 +23,13 @@ final class TopicMetadataCache {
         if (versionsByTopicId.isEmpty()) {
             return;
         }
+        update.changedPartitionsByTopicId()
+                .forEach((topicId, indexes) -> versionsByTopicId
+                        .getOrDefault(topicId, Map.of())
+                        .values()
+                        .forEach(encoded -> encoded.markPartitionsChanged(indexes)));
         for (MetadataRecord record : update.records()) {
             switch (record) {
-                case MetadataRecord.PutPartition put ->
-                    versionsByTopicId
-                            .getOrDefault(put.partitionId().topicId(), Map.of())
-                            .values()
-                            .forEach(encoded -> encoded.markPartitionChanged(
-                                    put.partitionId().index()));
                 case MetadataRecord.PutBroker put ->
                     markBrokerChanged(put.broker().identity().brokerId());
                 case MetadataRecord.RemoveBroker removal -> markBrokerChanged(removal.brokerId());

@@ -26,7 +26,10 @@ public interface ControllerChannel {
     @Nullable
     BrokerIncarnation getIdentity();
 
-    /** Adds a listener of image changes. Listeners run in the order added, after {@link #getImage} has changed. */
+    /**
+     * Adds a listener of image changes, which are {@linkplain MetadataUpdate#restrictToBroker restricted} to this broker. Listeners
+     * run in the order added, after {@link #getImage} has changed.
+     */
     void addMetadataListener(Consumer<MetadataUpdate> listener);
 
     /** Sends proposals once, as one message, in the name of {@link #getIdentity}. They are dropped if disconnected. */

@@ -7,7 +7,6 @@ import io.epochlog.runtime.network.PeerNetwork;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -36,14 +35,15 @@ public final class RecordFile<T> implements Closeable {
     }
 
     /** Atomically and durably replaces {@code path} with {@code records}, and returns it open for appending. */
-    public static <T> RecordFile<T> replaceFile(Disk disk, String path, Codec<T> codec, List<? extends T> records)
+    public static <T> RecordFile<T> replaceFile(Disk disk, String path, Codec<T> codec, Iterable<? extends T> records)
             throws IOException {
         return replaceFile(disk, path, codec, FeatureVersion.V1, records);
     }
 
     /** A release whose latest feature version is below {@code formatVersion} refuses to read the file. */
     public static <T> RecordFile<T> replaceFile(
-            Disk disk, String path, Codec<T> codec, int formatVersion, List<? extends T> records) throws IOException {
+            Disk disk, String path, Codec<T> codec, int formatVersion, Iterable<? extends T> records)
+            throws IOException {
         String temporaryPath = path + ".tmp";
         RecordFile<T> created = new RecordFile<>(disk.open(temporaryPath), codec, formatVersion);
         try {
