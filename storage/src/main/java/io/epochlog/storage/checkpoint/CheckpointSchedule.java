@@ -28,6 +28,12 @@ public final class CheckpointSchedule {
     private static final double CONTINUOUS_INTERVAL_SHARE =
             PACED_ROOM_SHARE / (PACED_INTERVAL_SHARE + PACED_ROOM_SHARE);
 
+    /**
+     * A checkpoint copies the batches in the file at its cursor. If they fill more than this part of it, the checkpoint waits for
+     * the file's end, because the remainder would be too small for adoption and be copied too.
+     */
+    private static final int COPIED_FILE_SHARE_DIVISOR = 4;
+
     private static final int CHUNKS_PER_LOG = 2;
     private static final long MIN_INTERVAL_BYTES = 64 << 20;
 
@@ -42,6 +48,7 @@ public final class CheckpointSchedule {
     private final WalWriter wal;
     private long uncheckpointedBatchCount;
     private long capturedBatchCount;
+    private long polledEndAddress;
 
     /** The load when the running checkpoint began, or 0. */
     private long startLoadBytes;
@@ -113,9 +120,26 @@ public final class CheckpointSchedule {
             return getLoadBytes() >= intervalBytes;
         }
         List<WalFile> files = wal.listFiles();
-        long fullFileBytes = files.isEmpty() ? 0 : files.getLast().startAddress() - cache.getCheckpointedAddress();
-        return getLoadBytes() >= maxBytes
-                || fullFileBytes >= Math.min(intervalBytes, maxBytes - settings.getSparseWalFileBytes());
+        if (files.isEmpty() || getLoadBytes() >= maxBytes) {
+            return getLoadBytes() >= maxBytes;
+        }
+        WalFile last = files.getLast();
+        long boundaryAddress = wal.getEndAddress() > last.getEndAddress() ? last.getEndAddress() : last.startAddress();
+        long copiedBytes = wal.getEndAddress() - boundaryAddress;
+        // A file that ends exactly at the cursor is not adopted.
+        return copiedBytes > 0
+                && copiedBytes <= settings.getSparseWalFileBytes() / COPIED_FILE_SHARE_DIVISOR
+                && boundaryAddress - cache.getCheckpointedAddress()
+                        >= Math.min(intervalBytes, maxBytes - settings.getSparseWalFileBytes());
+    }
+
+    /** Returns whether the WAL has grown beyond the end of its last file since the previous call. */
+    boolean pollFileEndPassed() {
+        List<WalFile> files = wal.listFiles();
+        long fileEndAddress = files.isEmpty() ? 0 : files.getLast().getEndAddress();
+        boolean passed = polledEndAddress <= fileEndAddress && fileEndAddress < wal.getEndAddress();
+        polledEndAddress = wal.getEndAddress();
+        return passed;
     }
 
     /**

@@ -140,6 +140,13 @@ public final class Checkpointer {
         requestCleanup();
     }
 
+    /** Under a backlog a frame spans up to half a WAL file, so its sync is too late for a checkpoint at a file's end. */
+    void handleAppend() {
+        if (!checkpoint.newExtents().isEmpty() && schedule.pollFileEndPassed()) {
+            context.loop().execute(this::startCheckpointIfDue);
+        }
+    }
+
     /** Starts a checkpoint, or the next part of the running one, if it is due. */
     public void startCheckpointIfDue() {
         if (running) {

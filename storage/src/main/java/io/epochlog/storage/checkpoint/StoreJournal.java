@@ -187,6 +187,7 @@ public final class StoreJournal {
                         log.getLogEndOffset(), appendTimeMs, context.loop().getMonotonicMs());
         long address = wal.appendBatches(log.getPartitionId(), log.getHighWatermark(), appendTimeMs, batches)
                 - batches.position();
+        checkpointer.handleAppend();
         CachedBatches cachedBatches = log.getCachedBatches();
         int previousCount = cachedBatches.getCount();
         boolean lastBatchLacksRecords = false;

@@ -79,9 +79,41 @@ final class ExtentAdoptionTest {
         }
     }
 
+    /** A WAL file of 128 KiB holds 36 batches, and a backlog puts up to 20 of them into one frame. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 13, 17, 20})
+    void largeFramesDoNotCauseBatchesToBeWrittenTwice(int batchesPerSync) {
+        startStore(
+                FeatureVersion.LATEST,
+                StorageSettings.TINY
+                        .withSegmentSizes(1 << 30, 1024)
+                        .copyWith(960 * 1024, 544 * 1024, new AdoptionSettings(100, 67)));
+        appendBatches(500);
+        long initialAdoptedBytes = fixture.getCount("adopted_bytes");
+        int batchCount = 3_000;
+
+        for (int index = 1; index <= batchCount; index++) {
+            batches.add(TestBatches.appendBatch(fixture.getLog(), TestBatches.Sequence.NONE, 1, VALUE_BYTES));
+            fixture.awaitCompletion(fixture.loop::execute);
+            if (index % batchesPerSync == 0) {
+                fixture.awaitDurable();
+                fixture.waitUntil(() -> !fixture.store.isBacklogged());
+            }
+        }
+
+        long appendedBytes = (long) batchCount * batches.getLast().remaining();
+        assertThat((double) (fixture.getCount("adopted_bytes") - initialAdoptedBytes) / (double) appendedBytes)
+                .isGreaterThan(0.9);
+        assertBatchesAreStored();
+    }
+
     private void startStore(int featureVersion) {
+        startStore(featureVersion, StorageSettings.TINY.withAdoption(AdoptionSettings.TINY));
+    }
+
+    private void startStore(int featureVersion, StorageSettings settings) {
         batches.clear();
-        fixture = new StoreFixture(1, StorageSettings.TINY.withAdoption(AdoptionSettings.TINY));
+        fixture = new StoreFixture(1, settings);
         fixture.featureVersion = featureVersion;
         fixture.openStore();
         fixture.beginIncarnation();
