@@ -50,7 +50,7 @@ public interface PartitionLeader {
     /** Returns false if a member has disconnected, this broker is draining, or the controller has been silent for long enough to have elected a successor. */
     boolean isRecentlyConfirmed();
 
-    /** Returns whether a batch that is appended now would commit without a change of the ISR. */
+    /** Returns whether a batch that is appended now would commit, with no change of the ISR but the removal of full members. */
     boolean canCommit();
 
     /** Returns how long the oldest batch of the latest commit had waited for it. */

@@ -353,6 +353,14 @@ final class InSyncSet {
                 && !state.targetReplicas().contains(follower.getIdentity().brokerId());
     }
 
+    /** A member with a full disk leaves at the first append, and so matters only if too few others remain. */
+    boolean canAcknowledge() {
+        List<FollowerProgress> required = listRequiredFollowers();
+        long fullCount = required.stream().filter(FollowerProgress::isDiskFull).count();
+        return required.stream().allMatch(follower -> follower.healthy && follower.getSubscription() != null)
+                && (fullCount == 0 || countHealthyMembers() - fullCount >= minInSyncCount);
+    }
+
     /** A leader with a full disk does not count, because it is replaced only once two other members can write. */
     private boolean hasEnoughFastMembers() {
         return (context.store().isDiskFull() ? 0 : 1)

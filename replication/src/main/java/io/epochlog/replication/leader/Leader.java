@@ -134,13 +134,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public boolean canCommit() {
-        return isServing()
-                && epochCommitted
-                && hasEnoughReplicas()
-                && hasDiskSpace()
-                && isr.listRequiredFollowers().stream()
-                        .allMatch(follower ->
-                                follower.healthy && follower.getSubscription() != null && !follower.isDiskFull());
+        return isServing() && epochCommitted && hasEnoughReplicas() && hasDiskSpace() && isr.canAcknowledge();
     }
 
     @Override

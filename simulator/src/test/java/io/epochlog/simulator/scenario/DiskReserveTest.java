@@ -52,6 +52,19 @@ final class DiskReserveTest {
                 .isZero();
     }
 
+    @Test
+    void idlePartitionWithOneFullFollowerIsWritable() throws IOException {
+        commitBatches(1);
+        fillDisk(C);
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(Objects.requireNonNull(scenario.findLeader(A, Scenario.PARTITION_ID))
+                        .canCommit())
+                .isTrue();
+        commitBatches(1);
+    }
+
     /** The epoch cannot commit before that, because it needs a second replica with the whole log. */
     @Test
     void retentionFreesTheDiskOfAFollowerWhileTheFailedLeaderIsDown() {

@@ -61,6 +61,13 @@ final class GroupListingTest {
         assertThat(listGroupsConcurrently(softwareName, A, B, C)).containsExactlyInAnyOrder("[billing]", "[]", "[]");
     }
 
+    @Test
+    void sequentialListingSucceedsWithoutAMove() {
+        assertThat(List.of(A, B, C))
+                .extracting(brokerId -> listGroups(brokerId, "kafka-python-3.0.0"))
+                .containsExactlyInAnyOrder("[billing]", "[]", "[]");
+    }
+
     /** The other brokers have answered before the move, or the client does not know the next coordinator. */
     @ParameterizedTest
     @CsvSource({
