@@ -114,6 +114,8 @@ so these runs do not test P5. *Small files* means checkpoints of 1 MiB, segments
 | 510f00b5, 4b2af690 | Small files, single faults, damage | 197,386; 165,000 and 162,876; 145,000 | Passed |
 | 3462f2c7, a1ab8b23 | Faults of several nodes and of controllers' disks | 160,289; 145,000 and 103,911; 145,000 | Passed |
 | 3462f2c7, three runs | Single faults, one run with small files and one with four brokers | 336,355; 1,160,004 | Passed |
+| cbdfbe71 | Single faults | 181,594; 145,000 | Passed |
+| 846f7b0b | Small files and single faults; faults of several nodes | 154,447; 135,000 and 98,546; 115,000 | Passed; finding 10 again |
 
 In both stalls, a KIP-848 member closed without its leave being logged, and expired up to 148 s later, because each further failover leaves it
 [at least 15 s](bug-leave-lost-in-failover.md). Three earlier histories on 15996f72 ended with an error in the checker. Checked afterwards, they had no loss or
