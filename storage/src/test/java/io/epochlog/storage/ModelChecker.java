@@ -199,6 +199,16 @@ final class ModelChecker {
         recordVersion(index, getModel(index).withLogStart(offset));
     }
 
+    private @Nullable LogSnapshot createSnapshot(PartitionLog log) {
+        LogSnapshot snapshot = fixture.awaitResult(log::createSnapshot);
+        if (snapshot == null && fixture.countExpiringLogs() > 0) {
+            // A backlog of expired segments delays a snapshot, but only until they are dropped.
+            fixture.waitUntil(() -> fixture.countExpiringLogs() == 0 || hasDamage());
+            snapshot = fixture.awaitResult(log::createSnapshot);
+        }
+        return snapshot;
+    }
+
     /** Deletes the log, or rebuilds it from a snapshot of another. */
     private void replaceLog(int index) {
         if (random.nextInt(3) == 0) {
@@ -207,7 +217,7 @@ final class ModelChecker {
             return;
         }
         int sourceIndex = random.nextInt(PARTITION_COUNT);
-        LogSnapshot snapshot = fixture.awaitResult(getLog(sourceIndex)::createSnapshot);
+        LogSnapshot snapshot = createSnapshot(getLog(sourceIndex));
         if (snapshot == null) {
             assertThat(hasDamage()).isTrue();
             return;
