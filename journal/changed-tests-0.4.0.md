@@ -88,3 +88,29 @@ offsets, the listings, `LostForcedElectionTest`, `ProposalTest` and `DamageTest`
 | `DamageTest` takes its batch count from the new epoch's start | Wider, as stated above. Neither caller now guarantees the case with three batches |
 | `MetadataRollbackTest.diskOfAnAbandonedHistoryWinsNoElectionAfterARecovery`, an expected failure, became `abandonedDiskTakesNoPartInARecovery` and `abandonedDiskIsRefusedAfterTwoRecoveries` | The assertions are stricter: the refusal, and all ten records. **The set-up is narrower:** its abandoned history has no elections, because the checker cannot follow epochs that went back. An abandoned disk with higher epochs is now tested only without a recovery |
 | Its expected failure with a clock that was ahead became `diskOfAHistoryWithItsOwnActivationsIsRefused` | Stricter: the refusal and the rebuild instead of an active controller, in four variants. The set-up gained an election, so a disk whose WAL lacks the last activation is not among them |
+
+A fourth model, which wrote none of them, read the last changes, some before they reached main. It ran none.
+
+| Change | Verdict |
+|---|---|
+| `MutationTest` runs the first 1,000 seeds that draw a mutation's faults | The same budget and checks. It now shows that a checker detects the defect, and no longer that 1,000 arbitrary seeds do |
+| `ForcedElectionFault` checks fencing; `RecreationFault` sends three records per batch | Stricter, and `UNREACHABLE_ISR_COUNTS_AS_FENCED` must fail that exact check |
+| `changeRetention` removes a size limit in half of its cases | A further fault. The one with a time limit is half as frequent |
+| `DiscardedPositionTest` commits in another topic | As strict: the same assertion for a group without a position. `EmptyGroupRecreationTest` requires the exact first offset for the former history |
+| `GroupListingTest.otherClientsGetEachGroupOnlyFromItsCoordinator` asks concurrently | Stricter after a move, and true to librdkafka and sarama. **Weakened for kafka-python 3,** which asks in sequence: the test no longer required that such a listing succeeds without a move. `sequentialListingSucceedsWithoutAMove` restores that |
+| `lateRequest...` requires a refusal or all groups for 660 s | Stricter for completeness. Weaker for progress, by design: a partial listing succeeds after 12 minutes instead of 2 |
+| `CoordinatorDisruptionTest` expects `NOT_COORDINATOR` instead of the moved groups | As strict for completeness, and exact. Weaker for progress while the next coordinator is unreachable |
+| `completesOrRefusesListingMinutesAfterMove`, an expected failure, passes | Stricter in time. **The premise is narrower:** it finalizes first. The case before the finalization is not fixed, and is now a limit in the guarantees |
+| Two listing tests of `GroupHandlerTest` deleted with their mechanisms | As strict: the disconnect, the withheld error of version 0 and the refusal each have a successor |
+| `GroupHandlerTest` expects a disconnect after an OffsetFetch without partitions | Stricter: the former response crashed the client, and an expected failure passes |
+| `RetryTimestampsTest` became `ClientProfileTest` | The same three cases, and a fourth |
+| `ControllerLimitsTest`: a process restart passes; `ControllerGrowthTest` deletes two proof files | As strict: a reboot remains an expected failure, and the assertions are unchanged |
+| `FaultScenario` of `raft` has three layouts with proofs | Stricter. The other layouts draw the same faults as before |
+| `MetadataDistributionTest` expects only local partitions; `MetadataReplicaTest` waits for the decoder | As strict: exact records, and all 20 partitions marked as changed |
+| `PrunedEpochScenarioTest` unblocks the links after the election | As strict: it now asserts the premise that the new leader lacks the tail |
+| `DiskReserveTest`: four expected failures pass | Stricter, with unchanged assertions |
+| `StoreFixture.forceCheckpoint` repeats while segments expire | Weaker for promptness, by design: a drop can take several checkpoints. The results are the same |
+| `ProducerStateTest` lists the segments before the restart instead of after it | **Weakened,** and restored by `2e6206e0`: it also waits after the power loss until no segment exists |
+| `ProducerSnapshotTest` asserts `isLogStartInUse` | As strict for the store. The decision to wait moved to `RetentionTask` |
+| `OfflinePartitionOperator` also forces an election for ambiguous logs | Weaker for progress, in a second documented case. The highest log must still have every committed record, so no safety check is relaxed |
+| `ModelChecker` repeats a refused snapshot once expired segments are dropped | As strict for results: the second must succeed unless there is damage. It accepts the delay for any pending expiry, whereas the store refuses only above two segments |
