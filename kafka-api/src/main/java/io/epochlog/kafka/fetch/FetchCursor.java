@@ -17,6 +17,7 @@ import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.Prefetchable;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.GapBatches;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
@@ -353,6 +354,13 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         countedBytes = 0;
         PartitionLeader servingLeader = findServingLeader();
         if (servingLeader != null) {
+            if (readCommitted
+                    && heldBatches != null
+                    && heldBatches.hasRemaining()
+                    && BatchHeader.findEndOffset(heldBatches) > getEndOffset(servingLeader.getLog())) {
+                // The stable offset has fallen during the read, because the log recomputes its open transactions.
+                clearRecords();
+            }
             return setLogBounds(servingLeader) || recordBytes > 0;
         }
         if (isFollowerRetry()) {
