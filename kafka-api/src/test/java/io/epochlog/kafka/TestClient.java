@@ -50,7 +50,10 @@ public final class TestClient implements ClientConnection {
     /** Stands for {@link #deferIfTransportIsBehind}. */
     public Predicate<Runnable> transportBehind = _ -> false;
 
-    public boolean transportCongested;
+    /** Those of the latest response. */
+    public @Nullable List<byte[]> sharedBlocks;
+
+    public boolean discardsResponses;
     public boolean outputStalled;
     public int inPlaceCount;
     public boolean closed;
@@ -163,6 +166,10 @@ public final class TestClient implements ClientConnection {
         return responses.size();
     }
 
+    public void setUnsentSharedBytes(long sizeBytes) {
+        loop.execute(() -> session.handleUnsentSharedBytes(sizeBytes));
+    }
+
     public void setUnsentBytes(long sizeBytes) {
         loop.execute(() -> session.handleUnsentBytes(sizeBytes));
     }
@@ -185,16 +192,21 @@ public final class TestClient implements ClientConnection {
     @Override
     public void send(ResponseFrame response) {
         assertThat(closed).isFalse();
+        if (discardsResponses) {
+            return;
+        }
         ByteBuffer frame = ByteBuffer.allocate(response.getMaxSizeBytes());
         response.writeTo(frame);
-        assertThat(frame.flip().getInt()).isEqualTo(frame.remaining());
+        frame.flip();
+        sharedBlocks = response.encodeSharedBlocks();
+        if (sharedBlocks != null) {
+            ByteBuffer joinedBlocks = ByteBuffer.allocate(frame.remaining());
+            sharedBlocks.forEach(joinedBlocks::put);
+            assertThat(joinedBlocks.flip()).isEqualTo(frame);
+        }
+        assertThat(frame.getInt()).isEqualTo(frame.remaining());
         responses.addLast(frame);
         responseListener.run();
-    }
-
-    @Override
-    public boolean isTransportCongested() {
-        return transportCongested;
     }
 
     @Override

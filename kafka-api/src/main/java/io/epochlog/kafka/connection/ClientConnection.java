@@ -32,11 +32,6 @@ public interface ClientConnection extends Prefetchable {
         return false;
     }
 
-    /** Returns whether clients read so slowly that a third of the buffer memory is in use. It need never clear. */
-    default boolean isTransportCongested() {
-        return false;
-    }
-
     /** Closes the connection if the client has taken no byte during the last few seconds of such calls. */
     default void closeIfOutputStalled() {}
 

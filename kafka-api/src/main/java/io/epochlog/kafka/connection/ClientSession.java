@@ -29,6 +29,9 @@ public interface ClientSession extends Prefetchable {
     /** Called on the state thread with the size of the responses that wait for the client to read, when that changes. */
     void handleUnsentBytes(long sizeBytes);
 
+    /** Like {@link #handleUnsentBytes}, for the responses that it omits because they wait as {@link ResponseFrame#encodeSharedBlocks shared blocks}. */
+    default void handleUnsentSharedBytes(long sizeBytes) {}
+
     /** Counts and logs a failed TLS handshake. Called on the state thread. */
     default void recordAuthenticationFailure(String reason) {}
 

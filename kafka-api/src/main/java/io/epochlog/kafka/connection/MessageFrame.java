@@ -1,11 +1,14 @@
 package io.epochlog.kafka.connection;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.Writable;
+import org.jspecify.annotations.Nullable;
 
 /** A response of Kafka's protocol. The message must not change after construction. */
 public final class MessageFrame implements ResponseFrame {
@@ -32,11 +35,26 @@ public final class MessageFrame implements ResponseFrame {
 
     @Override
     public void writeTo(ByteBuffer target) {
-        target.putInt(sizeBytes - Integer.BYTES).putInt(correlationId);
-        if (flexibleHeader) {
-            target.put((byte) 0); // No tagged fields.
+        writeFrame(new ByteBufferAccessor(target));
+    }
+
+    @Override
+    public @Nullable List<byte[]> encodeSharedBlocks() {
+        if (message.apiKey() != ApiKeys.METADATA.id) {
+            return null;
         }
-        message.write(new ByteBufferAccessor(target), cache, version);
+        BlockListWriter writer = new BlockListWriter();
+        writeFrame(writer);
+        return writer.finishBlocks();
+    }
+
+    private void writeFrame(Writable target) {
+        target.writeInt(sizeBytes - Integer.BYTES);
+        target.writeInt(correlationId);
+        if (flexibleHeader) {
+            target.writeByte((byte) 0); // No tagged fields.
+        }
+        message.write(target, cache, version);
     }
 
     /** Decodes what {@code frame} writes. */

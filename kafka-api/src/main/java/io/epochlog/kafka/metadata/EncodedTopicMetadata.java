@@ -1,6 +1,7 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
+import io.epochlog.kafka.connection.BlockListWriter;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
@@ -21,6 +22,8 @@ import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Writable;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -127,12 +130,12 @@ final class EncodedTopicMetadata {
         } else {
             prefix.putInt(partitionCount);
         }
-        ByteBuffer suffix = empty.slice(empty.remaining() - suffixLength, suffixLength);
+        byte[] suffix = Utils.toArray(empty.slice(empty.remaining() - suffixLength, suffixLength));
         int sizeBytes = prefix.position() + suffixLength;
         for (Block block : blocks) {
             sizeBytes += block.bytes().length;
         }
-        return new EncodedTopic(prefix.flip(), blocks, suffix, sizeBytes).setName(topic.name());
+        return new EncodedTopic(Utils.toArray(prefix.flip()), blocks, suffix, sizeBytes).setName(topic.name());
     }
 
     /** R4: lists only the live members of the recorded ISR. */
@@ -160,12 +163,12 @@ final class EncodedTopicMetadata {
 
     /** A topic entry that serializes as bytes that were encoded before, in the response's version. */
     private static final class EncodedTopic extends MetadataResponseTopic {
-        private final ByteBuffer prefix;
+        private final byte[] prefix;
         private final Block[] blocks;
-        private final ByteBuffer suffix;
+        private final byte[] suffix;
         private final int sizeBytes;
 
-        EncodedTopic(ByteBuffer prefix, Block[] blocks, ByteBuffer suffix, int sizeBytes) {
+        EncodedTopic(byte[] prefix, Block[] blocks, byte[] suffix, int sizeBytes) {
             this.prefix = prefix;
             this.blocks = blocks;
             this.suffix = suffix;
@@ -184,16 +187,17 @@ final class EncodedTopicMetadata {
 
         @Override
         public void write(Writable target, ObjectSerializationCache cache, short version) {
-            target.writeByteBuffer(prefix.duplicate());
+            BlockListWriter.writeSharedBlock(target, prefix);
             for (Block block : blocks) {
-                target.writeByteArray(block.bytes());
+                BlockListWriter.writeSharedBlock(target, block.bytes());
             }
-            ByteBuffer remainder = suffix.duplicate();
-            if (version >= FIRST_VERSION_WITH_OPERATIONS) {
+            if (version >= FIRST_VERSION_WITH_OPERATIONS
+                    && topicAuthorizedOperations() != MetadataResponse.AUTHORIZED_OPERATIONS_OMITTED) {
                 target.writeInt(topicAuthorizedOperations());
-                remainder.position(Integer.BYTES);
+                target.writeByteArray(Arrays.copyOfRange(suffix, Integer.BYTES, suffix.length));
+            } else {
+                BlockListWriter.writeSharedBlock(target, suffix);
             }
-            target.writeByteBuffer(remainder);
         }
     }
 }

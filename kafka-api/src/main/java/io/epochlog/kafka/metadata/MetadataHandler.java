@@ -272,11 +272,6 @@ public final class MetadataHandler {
             return sizeBytes;
         }
 
-        @Override
-        public boolean isTransportCongested() {
-            return exchange.getSession().isTransportCongested();
-        }
-
         /**
          * No response can stand in for the real one: clients replace their cache with it, and a group whose topic seems to
          * have no partitions assigns none. After a disconnect they keep the cache, and ask another broker.

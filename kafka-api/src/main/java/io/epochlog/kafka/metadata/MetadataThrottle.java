@@ -7,7 +7,7 @@ import java.util.TreeSet;
 
 /**
  * Limits the rate of Metadata response bytes. After a failure thousands of clients each ask for megabytes. Answered at
- * once, they would exceed the limit on buffered bytes, whose closed connections cause further requests. A request that
+ * once, they would take the CPU time and the bandwidth that replication and heartbeats need. A request that
  * waits holds no response, and is answered from later metadata. Confined to the state thread.
  *
  * <p>The smallest request goes first, so producers do not wait for consumers of many topics. Among equal ones the newest
@@ -17,8 +17,6 @@ import java.util.TreeSet;
 final class MetadataThrottle {
     /** 200 MB/s. */
     private static final long NANOS_PER_BYTE = 5;
-    /** 10 MB/s. Not 0, since clients that never read would then stop all responses. */
-    private static final long CONGESTED_NANOS_PER_BYTE = 100;
     /** 25 MB. */
     private static final long BURST_NANOS = 125_000_000;
     /** A third of the clients' default timeout. Limits both the backlog and the wait of one request. */
@@ -28,9 +26,6 @@ final class MetadataThrottle {
     interface Request {
         /** Returns the size of the response, or 0 if the client has disconnected. */
         int sendResponse();
-
-        /** Returns whether earlier responses are piling up in the transport. */
-        boolean isTransportCongested();
 
         /** Makes the client retry, preferably at another broker. */
         void sendRefusal();
@@ -79,8 +74,7 @@ final class MetadataThrottle {
                 return;
             } else {
                 Request request = takeRequest(entriesByPriority.getFirst());
-                long nanosPerByte = request.isTransportCongested() ? CONGESTED_NANOS_PER_BYTE : NANOS_PER_BYTE;
-                busyUntilNanos = nowNanos + backlogNanos + nanosPerByte * request.sendResponse();
+                busyUntilNanos = nowNanos + backlogNanos + NANOS_PER_BYTE * request.sendResponse();
             }
         }
         draining = false;

@@ -94,6 +94,10 @@ public final class Session implements ClientSession {
     private ClientProfile profile = ClientProfile.UNKNOWN;
     private long unansweredBytes;
     private long unsentBytes;
+
+    /** Delays this connection's requests like {@code unsentBytes}, but takes nothing from the {@link MemoryBudget}. */
+    private long unsentSharedBytes;
+
     private long previousResponseBytes;
 
     /** When the last answered request started, or when the connection was accepted. */
@@ -218,6 +222,15 @@ public final class Session implements ClientSession {
     }
 
     @Override
+    public void handleUnsentSharedBytes(long sizeBytes) {
+        boolean decreased = sizeBytes < unsentSharedBytes;
+        unsentSharedBytes = sizeBytes;
+        if (decreased) {
+            startWaitingExchanges();
+        }
+    }
+
+    @Override
     public void recordAuthenticationFailure(String reason) {
         context.refusals().recordClose(this, RefusalLog.Kind.AUTHENTICATION, reason);
     }
@@ -285,10 +298,6 @@ public final class Session implements ClientSession {
 
     private boolean followsIdlePeriod(Exchange exchange) {
         return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
-    }
-
-    public boolean isTransportCongested() {
-        return connection.isTransportCongested();
     }
 
     public DiskReadQueue getDiskReads() {
@@ -363,7 +372,7 @@ public final class Session implements ClientSession {
     }
 
     public boolean canStart(StartMode startMode) {
-        return !suspended && unsentBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedCount == 0);
+        return !suspended && unsentBytes + unsentSharedBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedCount == 0);
     }
 
     /** Starts the request that is open on the reader of {@code handler}. Requires {@link #canStart}. */

@@ -11,8 +11,12 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,10 +47,10 @@ class MetadataResponseTest {
                         new MetadataRecord.PutTopic(new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
                 .toList());
         List<TestClient> clients =
-                Stream.generate(() -> cluster.connectClient(1)).limit(250).toList();
-        for (TestClient client : clients) {
-            client.transportCongested = true;
-            client.sendRequest(new MetadataRequestData().setTopics(null));
+                Stream.generate(() -> cluster.connectClient(1)).limit(5_000).toList();
+        for (int index = 0; index < clients.size(); index++) {
+            clients.get(index).discardsResponses = index % 20 != 0;
+            clients.get(index).sendRequest(new MetadataRequestData().setTopics(null));
         }
 
         cluster.simulation.runForMs(11_000);
@@ -55,15 +59,49 @@ class MetadataResponseTest {
                 .filteredOn(client -> client.closed)
                 .isNotEmpty()
                 .hasSize((int) cluster.getCount(1, "kafka_metadata_refusals_total"))
+                .anyMatch(client -> !client.discardsResponses)
                 .allMatch(client -> client.getResponseCount() == 0);
         assertThat(clients)
-                .filteredOn(client -> !client.closed)
+                .filteredOn(client -> !client.closed && !client.discardsResponses)
                 .map(client -> client.receiveResponse(MetadataResponseData.class)
                         .topics()
                         .find("events")
                         .partitions()
                         .size())
                 .containsOnly(2);
+    }
+
+    @Test
+    void sharesAllTopicBytesBetweenResponses() {
+        cluster.createTopic("events", 100);
+        cluster.createTopic("invoices", 1);
+        TestClient first = cluster.connectClient(1);
+        TestClient second = cluster.connectClient(1);
+
+        first.callApi(new MetadataRequestData().setTopics(null), MetadataResponseData.class);
+        second.callApi(new MetadataRequestData().setTopics(null), MetadataResponseData.class);
+
+        Set<byte[]> firstBlocks = Collections.newSetFromMap(new IdentityHashMap<>());
+        firstBlocks.addAll(Objects.requireNonNull(first.sharedBlocks));
+        List<byte[]> secondBlocks = Objects.requireNonNull(second.sharedBlocks);
+        assertThat(secondBlocks.subList(1, secondBlocks.size() - 1))
+                .as("the blocks between the broker list and the response's last fields")
+                .hasSizeGreaterThanOrEqualTo(9)
+                .allMatch(firstBlocks::contains);
+    }
+
+    @Test
+    void unsentSharedResponseDelaysTheNextRequestOfItsConnection() {
+        TestClient client = cluster.connectClient(1);
+        client.setUnsentSharedBytes(1_680_000);
+        client.sendRequest(new MetadataRequestData());
+        cluster.simulation.runForMs(100);
+        assertThat(client.getResponseCount()).isZero();
+
+        client.setUnsentSharedBytes(0);
+        cluster.simulation.runForMs(100);
+
+        assertThat(client.getResponseCount()).isOne();
     }
 
     @Test

@@ -17,8 +17,6 @@ class MetadataThrottleTest {
     private final MetadataThrottle throttle =
             new MetadataThrottle(simulation.getNode(1).start().loop());
 
-    private boolean isCongested;
-
     @Test
     void limitsTheByteRate() {
         List<TestRequest> requests = submitRequests(1000, CONSUMER_BYTES);
@@ -27,14 +25,6 @@ class MetadataThrottleTest {
                 .isBetween(200_000_000L, 230_000_000L);
         simulation.runForMs(8000);
         assertThat(requests).allMatch(TestRequest::isServed);
-    }
-
-    @Test
-    void slowsDownButContinuesWhileClientsDoNotRead() {
-        isCongested = true;
-        List<TestRequest> requests = submitRequests(1000, CONSUMER_BYTES);
-        simulation.runForMs(2000);
-        assertThat(requests.stream().filter(TestRequest::isServed).count()).isBetween(10L, 15L);
     }
 
     @Test
@@ -97,11 +87,6 @@ class MetadataThrottleTest {
         public int sendResponse() {
             waitMs = simulation.getNowMs() - arrivalMs;
             return sizeBytes;
-        }
-
-        @Override
-        public boolean isTransportCongested() {
-            return isCongested;
         }
 
         @Override

@@ -188,13 +188,12 @@ class AuthorizationFaultTest {
                         .<MetadataRecord>mapToObj(index -> new MetadataRecord.PutTopic(
                                 new UUID(9, index), "t".repeat(240) + index, TopicConfig.DEFAULTS))
                         .toList());
-                sendLargeMetadataRequests(60);
+                sendLargeMetadataRequests(1_200);
             }
             for (short version = apiKey.oldestVersion(); version <= apiKey.latestVersion(false); version++) {
                 for (BiFunction<Field, Object, Object> editor : editors) {
                     ApiMessage request = SampleRequests.createRequest(apiKey, version, secret, editor);
                     TestClient client = connectClient(subject);
-                    client.transportCongested = fault == Fault.METADATA_BACKLOG;
                     client.sendRequest(request, version);
                     client.responseListener = () ->
                             checkResponse(request, client.receiveResponse(ApiMessage.class), secretId, violations);
@@ -202,7 +201,7 @@ class AuthorizationFaultTest {
             }
             if (fault == Fault.METADATA_BACKLOG && apiKey == ApiKeys.METADATA) {
                 // The newest requests go first, so those under test time out.
-                sendLargeMetadataRequests(220);
+                sendLargeMetadataRequests(4_400);
             }
             cluster.simulation.runForMs(fault == Fault.STALE_IMAGE ? 0 : 50);
             PartitionLog log = cluster.findLog(secret, 0, 1);
@@ -249,7 +248,7 @@ class AuthorizationFaultTest {
     private void sendLargeMetadataRequests(int requestCount) {
         for (int index = 0; index < requestCount; index++) {
             TestClient client = connectClient("CN=admin");
-            client.transportCongested = true;
+            client.discardsResponses = true;
             client.sendRequest(new MetadataRequestData().setTopics(null));
         }
         cluster.simulation.runForMs(10);

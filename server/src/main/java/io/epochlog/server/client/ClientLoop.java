@@ -48,7 +48,8 @@ final class ClientLoop {
     private final @Nullable RequestForwarder requestForwarder;
     private final LongSupplier totalBufferedBytes;
     private final AtomicLong bufferedBytes = new AtomicLong();
-    private volatile boolean congested;
+    private final SharedBlocks sharedBlocks = new SharedBlocks(this::addBufferedBytes);
+    private final ByteBuffer sliceBuffer = ByteBuffer.allocateDirect(ResponseBacklog.SLICE_BYTES);
     private long resumedRequestMs = Long.MIN_VALUE;
 
     ClientLoop(
@@ -89,6 +90,15 @@ final class ClientLoop {
     /** Returns the heap buffer in which requests are handled in place. */
     ByteBuffer getRequestBuffer() {
         return requestBuffer;
+    }
+
+    SharedBlocks getSharedBlocks() {
+        return sharedBlocks;
+    }
+
+    /** Returns the direct buffer through which each {@link ResponseBacklog} is written. */
+    ByteBuffer getSliceBuffer() {
+        return sliceBuffer;
     }
 
     /** Passes {@code request} to its session without allocation. Returns false, with no effect, if it has to be decoded. */
@@ -174,9 +184,6 @@ final class ClientLoop {
 
     void addBufferedBytes(long byteCount) {
         bufferedBytes.setRelease(getBufferedBytes() + byteCount);
-        if (congested != getBufferedBytes() > maxBufferedBytes / 3) {
-            congested = !congested;
-        }
     }
 
     void recordResumedRequest() {
@@ -188,17 +195,12 @@ final class ClientLoop {
      * their incomplete requests accumulate, admitting further ones would exceed the limit and close live connections.
      */
     boolean canSuspendRequests() {
-        return !congested || resumedRequestMs < loop.getMonotonicMs() - RESUMED_REQUEST_WINDOW_MS;
+        return getBufferedBytes() <= maxBufferedBytes / 3 || resumedRequestMs < loop.getMonotonicMs() - RESUMED_REQUEST_WINDOW_MS;
     }
 
     /** Thread-safe. */
     long getBufferedBytes() {
         return bufferedBytes.get();
-    }
-
-    /** Thread-safe. */
-    boolean isCongested() {
-        return congested;
     }
 
     /**

@@ -7,6 +7,7 @@ import io.epochlog.server.security.TlsContext;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * read. It is queued instead while the session is paused, the state thread is behind, or the loop or the connection has
  * used its budget; connections then dispatch in low-priority tasks, in rotation. Reading stops while the queue is long.
  *
- * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes, and 0 once closed.
+ * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes without its backlog, and 0 once
+ * closed. Between calls, a backlog exists only while {@code unsentBytes} is positive.
  */
 final class ClientSocket implements SocketIo.Listener {
     /** A request of this size is read only once the session has admitted it. Under overload it waits in the kernel. */
@@ -62,6 +64,10 @@ final class ClientSocket implements SocketIo.Listener {
 
     /** Whether the incomplete request has lost its admission. */
     private boolean stalled;
+
+    private @Nullable ResponseBacklog backlog;
+    private boolean writingBacklog;
+    private long reportedSharedBytes;
 
     private long queuedBytes;
     private long unsentBytes;
@@ -166,13 +172,10 @@ final class ClientSocket implements SocketIo.Listener {
         if (deltaBytes < 0) {
             outputProgressMs = loop.getMonotonicMs();
         }
-        long sizeBytes = unsentBytes;
-        owner.runOnStateLoop(() -> link.getSession().handleUnsentBytes(sizeBytes));
-        if (closing) {
-            closeAfterResponses();
+        if (!writingBacklog) {
+            writeBacklog();
+            reportUnsentBytes();
         }
-        updateFlowControl();
-        owner.enforceBufferLimit();
     }
 
     @Override
@@ -216,12 +219,26 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     void writeBytes(ByteBuffer bytes) {
-        if (!closed) {
-            if (unsentBytes == 0) {
-                outputProgressMs = loop.getEventMs();
-            }
-            outputPending = true;
-            io.writeBytes(bytes);
+        if (backlog != null) {
+            backlog.addCopiedResponse(bytes);
+            reportUnsentBytes();
+        } else if (!closed) {
+            writeToSocket(bytes);
+        }
+    }
+
+    /** Sends the result of {@link io.epochlog.kafka.connection.ResponseFrame#encodeSharedBlocks}. */
+    void writeSharedBlocks(List<byte[]> blocks) {
+        if (closed) {
+            return;
+        }
+        if (backlog == null) {
+            backlog = new ResponseBacklog(owner.getSharedBlocks());
+        }
+        backlog.addSharedResponse(blocks);
+        writeBacklog();
+        if (unsentBytes > 0) {
+            reportUnsentBytes();
         }
     }
 
@@ -253,6 +270,10 @@ final class ClientSocket implements SocketIo.Listener {
         closing = true;
         closed = true;
         requests.clear();
+        if (backlog != null) {
+            backlog.discardResponses();
+            backlog = null;
+        }
         framer.discardIncompleteRequest();
         owner.addBufferedBytes(-accountedBytes);
         accountedBytes = 0;
@@ -296,7 +317,46 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     long computeHeldByteMs(long nowMs) {
-        return accountedBytes * (1 + Math.max(computeTransferAgeMs(nowMs), computeIdleMs(nowMs)));
+        long heldBytes = accountedBytes + (backlog == null ? 0 : backlog.getSharedBytes() + backlog.getCopiedBytes());
+        return heldBytes * (1 + Math.max(computeTransferAgeMs(nowMs), computeIdleMs(nowMs)));
+    }
+
+    private void writeToSocket(ByteBuffer bytes) {
+        if (unsentBytes == 0) {
+            outputProgressMs = loop.getEventMs();
+        }
+        outputPending = true;
+        io.writeBytes(bytes);
+    }
+
+    /** Writes slices until the socket has to keep a part of one. */
+    private void writeBacklog() {
+        writingBacklog = true;
+        while (backlog != null && unsentBytes == 0) {
+            ByteBuffer slice = owner.getSliceBuffer().clear();
+            backlog.takeBytes(slice);
+            if (backlog.isEmpty()) {
+                backlog = null;
+            }
+            writeToSocket(slice.flip());
+        }
+        writingBacklog = false;
+    }
+
+    /** On the state thread, the session can send further responses inside this call. */
+    private void reportUnsentBytes() {
+        long sizeBytes = unsentBytes + (backlog == null ? 0 : backlog.getCopiedBytes());
+        owner.runOnStateLoop(() -> link.getSession().handleUnsentBytes(sizeBytes));
+        long sharedBytes = backlog == null ? 0 : backlog.getSharedBytes();
+        if (sharedBytes != reportedSharedBytes) {
+            reportedSharedBytes = sharedBytes;
+            owner.runOnStateLoop(() -> link.getSession().handleUnsentSharedBytes(sharedBytes));
+        }
+        if (closing) {
+            closeAfterResponses();
+        }
+        updateFlowControl();
+        owner.enforceBufferLimit();
     }
 
     /** Input reaches this handler only after the TLS handshake, so the certificate is verified by then. */

@@ -2,6 +2,7 @@ package io.epochlog.server.client;
 
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.server.loop.IoLoop;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,10 +39,17 @@ final class ResponseSender {
     }
 
     void addResponse(ClientSocket socket, ResponseFrame response, int maxSizeBytes) {
-        if (openBatch == null || (toNetworkLoop != null && !openBatch.hasSpace(maxSizeBytes))) {
-            openBatch = toNetworkLoop == null ? new ResponseBatch(STATE_BATCH_BYTES) : submitEmptyBatch(toNetworkLoop);
+        List<byte[]> blocks = maxSizeBytes > ResponseBacklog.SLICE_BYTES ? response.encodeSharedBlocks() : null;
+        if (blocks == null) {
+            selectBatch(maxSizeBytes).addResponse(socket, response, maxSizeBytes);
+        } else if (toNetworkLoop == null) {
+            flushResponses();
+            socket.writeSharedBlocks(blocks);
+        } else {
+            // Later responses need a batch that follows this task.
+            openBatch = null;
+            toNetworkLoop.submitTask(() -> socket.writeSharedBlocks(blocks));
         }
-        openBatch.addResponse(socket, response, maxSizeBytes);
         if (toNetworkLoop != null) {
             toNetworkLoop.addCost(
                     (maxSizeBytes < MIN_RECORDS_BYTES ? 1 : RECORDS_COST) + maxSizeBytes / HandOff.BYTES_PER_COST_UNIT);
@@ -52,6 +60,13 @@ final class ResponseSender {
         if (toNetworkLoop == null && openBatch != null) {
             openBatch.writeResponses();
         }
+    }
+
+    private ResponseBatch selectBatch(int maxSizeBytes) {
+        if (openBatch == null || (toNetworkLoop != null && !openBatch.hasSpace(maxSizeBytes))) {
+            openBatch = toNetworkLoop == null ? new ResponseBatch(STATE_BATCH_BYTES) : submitEmptyBatch(toNetworkLoop);
+        }
+        return openBatch;
     }
 
     /** The hand-off takes effect at the flush, so the batch can be filled until then, and precedes any request to close. */

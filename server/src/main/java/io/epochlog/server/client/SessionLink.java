@@ -127,11 +127,6 @@ final class SessionLink implements ClientConnection {
         clientLoop.runOnNetworkLoop(() -> clientLoop.rejectSocket(socket, reason));
     }
 
-    @Override
-    public boolean isTransportCongested() {
-        return clientLoop.isCongested();
-    }
-
     ClientSession getSession() {
         return Objects.requireNonNull(session);
     }

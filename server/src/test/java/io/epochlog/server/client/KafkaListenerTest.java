@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
@@ -86,6 +87,62 @@ class KafkaListenerTest {
             requests.add(request);
         }
         assertEchoedInOrder(socket, requests);
+    }
+
+    @Test
+    void keepsSharedAndCopiedResponsesInOrderAndClosesAfterThem() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        byte[] largeRequest = new byte[100_000];
+        new Random(1).nextBytes(largeRequest);
+        List<byte[]> echoedRequests = List.of(new byte[] {1, 2}, largeRequest, new byte[] {3, 4, 5, 6, 7});
+        for (byte[] request : echoedRequests) {
+            sendRequest(socket, request);
+            sendRequest(socket, EchoSession.SEND_SHARED);
+        }
+        sendRequest(socket, EchoSession.CLOSE);
+        assertThat(takeNext(events)).isEqualTo("shared unsent");
+
+        for (byte[] expected : echoedRequests) {
+            assertThat(readResponse(socket)).isEqualTo(expected);
+            assertReadsSharedContent(socket);
+        }
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void countsSharedBlocksOnceAgainstTheBufferLimit() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        for (int count = 0; count < 8; count++) {
+            sendRequest(connect(), EchoSession.SEND_SHARED);
+            assertThat(takeNext(events)).isEqualTo("shared unsent");
+        }
+
+        for (Socket socket : sockets) {
+            assertReadsSharedContent(socket);
+            assertThat(takeNext(events)).isEqualTo("shared sent");
+        }
+    }
+
+    @Test
+    void closesAReaderWhenDistinctBlocksExceedTheBufferLimit() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        // A block that stayed counted after its connection's end would close both connections of a later round.
+        for (int round = 0; round < 3; round++) {
+            List<Socket> readers = List.of(connect(), connect());
+            for (Socket reader : readers) {
+                sendRequest(reader, EchoSession.SEND_UNSHARED);
+                assertThat(takeNext(events)).isEqualTo("shared unsent");
+            }
+            assertThat(takeNext(events)).isEqualTo("closed");
+
+            int completeCount = 0;
+            for (Socket reader : readers) {
+                completeCount += Arrays.equals(readResponse(reader), EchoSession.SHARED_CONTENT) ? 1 : 0;
+            }
+            assertThat(completeCount).isOne();
+            assertThat(takeNext(events)).isEqualTo("shared sent");
+        }
     }
 
     /** A network thread forwards the requests with a Fetch header undecoded, and decodes the others itself. */
@@ -421,6 +478,12 @@ class KafkaListenerTest {
             assertThat(readResponse(socket)).isEqualTo(expected);
         }
         sender.join();
+    }
+
+    private static void assertReadsSharedContent(Socket socket) throws IOException {
+        assertThat(Arrays.mismatch(readResponse(socket), EchoSession.SHARED_CONTENT))
+                .as("index of the first wrong byte")
+                .isEqualTo(-1);
     }
 
     private static void assertAnswers(Socket socket) throws IOException {
