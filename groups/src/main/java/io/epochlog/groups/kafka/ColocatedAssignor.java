@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.group.api.assignor.ConsumerGroupPartitionAssignor;
 import org.apache.kafka.coordinator.group.api.assignor.GroupAssignment;
@@ -23,11 +24,13 @@ import org.apache.kafka.coordinator.group.api.assignor.SubscribedTopicDescriber;
 import org.apache.kafka.coordinator.group.api.assignor.SubscriptionType;
 import org.apache.kafka.coordinator.group.assignor.UniformAssignor;
 import org.apache.kafka.coordinator.group.modern.MemberAssignmentImpl;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The default assignor of KIP-848 groups. Like Kafka's {@code uniform}, it balances partition counts to within one and
  * moves the fewest partitions that achieve this. Among such assignments it gives each member partitions of few brokers,
- * because a consumer keeps one Fetch request pending per broker, and requests are what costs CPU time. Groups whose
+ * because a consumer keeps one Fetch request pending per broker, and requests are what costs CPU time. Next it
+ * prefers few topics, because a consumer of a regular expression requests the metadata of each assigned topic. Groups whose
  * members have different subscriptions get {@code uniform}. Confined to the group thread.
  */
 public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
@@ -40,11 +43,18 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
         int findPreferredLeader(Uuid topicId, int partitionIndex);
     }
 
-    private record Partition(Uuid topicId, int index, int brokerId) {}
+    private record Partition(Uuid topicId, int index, int brokerId) {
+        Location getLocation() {
+            return new Location(brokerId, topicId);
+        }
+    }
+
+    /** Identifies the partitions that are equally good for any member. */
+    private record Location(int brokerId, Uuid topicId) {}
 
     private static final class Member {
         final String id;
-        /** Those of the broker with the most come first. */
+        /** Those of the broker with the most come first, and among them those of the topic with the most. */
         final List<Partition> partitions;
 
         int quota;
@@ -54,8 +64,15 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
             this.partitions = partitions;
         }
 
-        void takePartitions(Queue<Partition> unassigned) {
-            while (partitions.size() < quota && !unassigned.isEmpty()) {
+        /** {@code finder} returns the unassigned partitions that resemble one that this member has. */
+        void takeSimilarPartitions(Function<Partition, @Nullable Queue<Partition>> finder) {
+            for (int position = 0; position < partitions.size() && partitions.size() < quota; position++) {
+                takePartitions(finder.apply(partitions.get(position)));
+            }
+        }
+
+        void takePartitions(@Nullable Queue<Partition> unassigned) {
+            while (partitions.size() < quota && unassigned != null && !unassigned.isEmpty()) {
                 partitions.add(unassigned.remove());
             }
         }
@@ -86,7 +103,7 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
         revokeSurplus(
                 members,
                 partitionCounts.values().stream().mapToInt(Integer::intValue).sum());
-        assignRemainder(members, listUnassignedByBroker(members, partitionCounts));
+        assignRemainder(members, listUnassigned(members, partitionCounts));
 
         Map<String, MemberAssignment> assignments = new HashMap<>();
         for (Member member : members) {
@@ -104,8 +121,11 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
     /** Lists the subscribed partitions of {@code assignment} by broker, the broker with the most first. */
     private List<Partition> listPartitions(MemberAssignment assignment, Map<Uuid, Integer> partitionCounts) {
         SortedMap<Integer, List<Partition>> partitionsByBroker = new TreeMap<>();
-        new TreeMap<>(assignment.partitions()).forEach((topicId, indexes) -> {
-            for (int index : new TreeSet<>(indexes).headSet(partitionCounts.getOrDefault(topicId, 0))) {
+        List<Uuid> topicIds = new ArrayList<>(assignment.partitions().keySet());
+        topicIds.sort(Comparator.<Uuid>comparingInt(topicId -> -getIndexes(assignment, topicId).size())
+                .thenComparing(Comparator.naturalOrder()));
+        topicIds.forEach(topicId -> {
+            for (int index : new TreeSet<>(getIndexes(assignment, topicId)).headSet(partitionCounts.getOrDefault(topicId, 0))) {
                 Partition partition = locatePartition(topicId, index);
                 partitionsByBroker
                         .computeIfAbsent(partition.brokerId(), _ -> new ArrayList<>())
@@ -117,6 +137,10 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
                 .sorted(Comparator.comparingInt(brokerPartitions -> -brokerPartitions.size()))
                 .forEach(partitions::addAll);
         return partitions;
+    }
+
+    private static Set<Integer> getIndexes(MemberAssignment assignment, Uuid topicId) {
+        return assignment.partitions().getOrDefault(topicId, Set.of());
     }
 
     /** The members that hold the most get the larger quota, so that the fewest partitions move. */
@@ -131,7 +155,7 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
         }
     }
 
-    private SortedMap<Integer, Queue<Partition>> listUnassignedByBroker(
+    private Map<Location, Queue<Partition>> listUnassigned(
             List<Member> members, SortedMap<Uuid, Integer> partitionCounts) {
         Map<Uuid, BitSet> assignedIndexes = new LinkedHashMap<>();
         for (Member member : members) {
@@ -141,7 +165,7 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
                         .set(partition.index());
             }
         }
-        SortedMap<Integer, Queue<Partition>> unassigned = new TreeMap<>();
+        Map<Location, Queue<Partition>> unassigned = new LinkedHashMap<>();
         partitionCounts.forEach((topicId, partitionCount) -> {
             BitSet assigned = assignedIndexes.getOrDefault(topicId, new BitSet());
             for (int index = assigned.nextClearBit(0);
@@ -149,26 +173,26 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
                     index = assigned.nextClearBit(index + 1)) {
                 Partition partition = locatePartition(topicId, index);
                 unassigned
-                        .computeIfAbsent(partition.brokerId(), _ -> new ArrayDeque<>())
+                        .computeIfAbsent(partition.getLocation(), _ -> new ArrayDeque<>())
                         .add(partition);
             }
         });
         return unassigned;
     }
 
-    /** Members first take from brokers that they already read, and then consecutive runs of what is left. */
-    private static void assignRemainder(List<Member> members, SortedMap<Integer, Queue<Partition>> unassigned) {
-        for (Member member : members) {
-            for (int position = 0; position < member.partitions.size(); position++) {
-                Queue<Partition> brokerPartitions =
-                        unassigned.get(member.partitions.get(position).brokerId());
-                if (brokerPartitions != null) {
-                    member.takePartitions(brokerPartitions);
-                }
-            }
-        }
+    /**
+     * Members first take from a topic that they already read at the same broker, then from other topics at their brokers, and
+     * then consecutive runs of what is left.
+     */
+    private static void assignRemainder(List<Member> members, Map<Location, Queue<Partition>> unassigned) {
+        members.forEach(member -> member.takeSimilarPartitions(partition -> unassigned.get(partition.getLocation())));
+        SortedMap<Integer, Queue<Partition>> unassignedByBroker = new TreeMap<>();
+        unassigned.forEach((location, partitions) -> unassignedByBroker
+                .computeIfAbsent(location.brokerId(), _ -> new ArrayDeque<>())
+                .addAll(partitions));
+        members.forEach(member -> member.takeSimilarPartitions(partition -> unassignedByBroker.get(partition.brokerId())));
         Queue<Partition> remainder = new ArrayDeque<>();
-        unassigned.values().forEach(remainder::addAll);
+        unassignedByBroker.values().forEach(remainder::addAll);
         members.forEach(member -> member.takePartitions(remainder));
     }
 

@@ -3,6 +3,7 @@ package io.epochlog.groups.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -47,6 +48,30 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
             addMembers(joinCount);
             assignPartitions();
         }
+        assertThat(countConnections()).isBetween(10_000L, 10_300L);
+    }
+
+    @Test
+    void givesMostMembersOneTopicAfterJoinsInStepsAndADeployment() {
+        brokerCount = 90;
+        for (int topic = 0; topic < 12; topic++) {
+            partitionCounts.put(new Uuid(1, topic), 3_333);
+        }
+        for (int joinCount : List.of(1, 9, 490, 2_000, 2_500, 2_500, 2_500)) {
+            addMembers(joinCount);
+            assignPartitions();
+        }
+        assertThat(countTopics()).isBetween(10_000, 11_500);
+
+        List<String> memberIds = new ArrayList<>(assignments.keySet());
+        Collections.shuffle(memberIds, new Random(1));
+        for (int index = 0; index < memberIds.size(); index += 500) {
+            memberIds.subList(index, index + 500).forEach(assignments::remove);
+            assignPartitions();
+            addMembers(500);
+            assignPartitions();
+        }
+        assertThat(countTopics()).isBetween(10_000, 12_000);
         assertThat(countConnections()).isBetween(10_000L, 10_300L);
     }
 
@@ -160,6 +185,11 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
                 .flatMap(topic -> topic.getValue().stream().map(index -> new Partition(topic.getKey(), index)))
                 .filter(partition -> partition.index() < numPartitions(partition.topicId()))
                 .toList();
+    }
+
+    /** Returns the sum of the members' topic counts. */
+    private int countTopics() {
+        return assignments.values().stream().mapToInt(Map::size).sum();
     }
 
     private long countConnections() {
