@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The bench command against real processes, with stock and light clients. */
 @Tag("long")
@@ -34,15 +34,15 @@ class BenchCommandTest {
     private static final int SHARD_START_DELAY_SECONDS = 25;
 
     @ParameterizedTest
-    @ValueSource(strings = {"classic", "consumer"})
-    void mixedClientsVerifyEveryRecordThroughABrokerRestartAndDeleteTheTopics(String groupProtocol) {
+    @CsvSource({"classic, one_topic", "consumer, all", "consumer, pattern"})
+    void mixedClientsVerifyEveryRecordThroughABrokerRestartAndDeleteTheTopics(String groupProtocol, String subscription) {
         JsonNode report = createBench(
                         "--clients", "light", "--stock-clients", "1", "--json", "--set", "compression=lz4")
                 .addArguments(
                         "--data-directory",
                         CLUSTER.getCluster().getDirectory().root().toString())
                 .addArguments("--set", "faults=2:restart:0", "--set", "replay_at_s=4")
-                .addArguments("--set", "group_protocol=" + groupProtocol)
+                .addArguments("--set", "group_protocol=" + groupProtocol, "--set", "subscription=" + subscription)
                 .run()
                 .assertSuccess()
                 .parseJson();

@@ -44,11 +44,20 @@ public final class ConsumerTask {
                 .count();
     }
 
+    /** Returns null if the consumer subscribes by name. */
+    public @Nullable String findSubscribedPattern() {
+        return context.workload().clients().subscription() == Workload.Subscription.PATTERN
+                ? context.names().getTopicPattern()
+                : null;
+    }
+
+    /** Returns the topics to which the consumer subscribes by name. */
     public List<String> getSubscribedTopics() {
         Workload.Topology topology = context.workload().topology();
         IntStream topicIndexes = switch (context.workload().clients().subscription()) {
             case ALL -> IntStream.range(0, topology.topicCount());
             case ONE_TOPIC -> IntStream.of(topology.getTopicIndex(consumerIndex));
+            case PATTERN -> IntStream.empty();
         };
         return topicIndexes.mapToObj(context.names()::getTopicName).toList();
     }

@@ -10,6 +10,11 @@ public record RunNames(String runId, String topicPrefix) {
         return topicPrefix + topicIndex;
     }
 
+    /** Returns a regular expression for all topics of a run that creates its own. */
+    public String getTopicPattern() {
+        return topicPrefix + "[0-9]+";
+    }
+
     public String getGroupName(int groupIndex) {
         return "bench-" + runId + "-group-" + groupIndex;
     }

@@ -168,7 +168,9 @@ public record Workload(
     /** The topics to which each consumer subscribes. */
     public enum Subscription {
         ALL,
-        ONE_TOPIC
+        ONE_TOPIC,
+        /** All topics, by a regular expression that the broker evaluates. A consumer requests only its assigned topics. */
+        PATTERN
     }
 
     /** Phases and events. {@code replayAtSeconds} and the fault times count from the end of the warm-up. */

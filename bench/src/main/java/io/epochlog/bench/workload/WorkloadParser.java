@@ -217,6 +217,11 @@ public final class WorkloadParser {
             throw subscriptionField.reject(
                     topology.consumerCount() + " consumers per group cannot read " + topology.topicCount() + " topics");
         }
+        if (subscription == Workload.Subscription.PATTERN
+                && (!"consumer".equalsIgnoreCase(consumer.get("group.protocol"))
+                        || properties.containsKey("existing_topic_prefix"))) {
+            throw subscriptionField.reject("expected group_protocol=consumer, and no existing_topic_prefix");
+        }
         return new Workload.ClientSettings(
                 producer,
                 consumer,

@@ -65,6 +65,22 @@ class WorkloadParserTest {
         assertThat(workload.countAssignableConsumers()).isEqualTo(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"group_protocol=classic, seed=1", "group_protocol=consumer, existing_topic_prefix=events"})
+    void rejectsAPatternWithClassicGroupsOrExistingTopics(String firstSetting, String secondSetting) {
+        assertThatThrownBy(() -> TestWorkloads.createWorkload("subscription=pattern", firstSetting, secondSetting))
+                .hasMessageContaining("subscription=pattern is invalid");
+    }
+
+    @Test
+    void fleetWorkloadsDifferOnlyInTheirSubscription() {
+        Workload expected = WorkloadParser.parseFile(
+                Path.of("workloads/fleet.properties"), Map.of("group_protocol", "consumer", "subscription", "pattern"));
+
+        assertThat(WorkloadParser.parseFile(Path.of("workloads/fleet-pattern.properties"), Map.of()))
+                .isEqualTo(expected);
+    }
+
     @Test
     void parsesTheMainWorkload() {
         Workload workload = WorkloadParser.parseFile(Path.of("workloads/dovecote.properties"), Map.of());

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Membership by the KIP-848 protocol: heartbeats carry the assignment. Owned by the consumer's event loop. */
 final class ConsumerGroupMembership extends GroupMembership {
@@ -33,6 +35,8 @@ final class ConsumerGroupMembership extends GroupMembership {
     private int heartbeatFailureCount;
     private List<ConsumerGroupHeartbeatRequestData.TopicPartitions> ownedPartitions = List.of();
     private boolean isAcknowledgementPending;
+    /** The latest assignment, until the metadata has all of its topics. */
+    private ConsumerGroupHeartbeatResponseData.@Nullable Assignment unresolvedAssignment;
 
     ConsumerGroupMembership(
             ClientNetwork network,
@@ -62,6 +66,16 @@ final class ConsumerGroupMembership extends GroupMembership {
         group.setMemberId(memberId).setMemberEpoch(memberEpoch);
     }
 
+    @Override
+    @Nullable
+    Set<Integer> takeNewAssignment() {
+        if (unresolvedAssignment != null && metadata.getSnapshot().containsTopics(listTopicIds(unresolvedAssignment))) {
+            setNewAssignment(toPartitionIndexes(unresolvedAssignment));
+            unresolvedAssignment = null;
+        }
+        return super.takeNewAssignment();
+    }
+
     /** Reports the owned partitions in a heartbeat, without waiting for the interval. */
     @Override
     void acknowledgeAssignment(Collection<AssignedPartition> partitions) {
@@ -86,6 +100,7 @@ final class ConsumerGroupMembership extends GroupMembership {
         if (sendsAllFields) {
             request.setRebalanceTimeoutMs(config.getInt("max.poll.interval.ms"))
                     .setSubscribedTopicNames(task.getSubscribedTopics())
+                    .setSubscribedTopicRegex(task.findSubscribedPattern())
                     .setServerAssignor(config.getString("group.remote.assignor"));
         }
         if (sendsAllFields || isAcknowledgementPending) {
@@ -121,13 +136,15 @@ final class ConsumerGroupMembership extends GroupMembership {
             heartbeatTimeUs = ClientNetwork.getTimeUs() + 1000L * response.heartbeatIntervalMs();
             memberEpoch = response.memberEpoch();
             if (response.assignment() != null) {
-                setNewAssignment(toPartitionIndexes(response.assignment()));
+                unresolvedAssignment = response.assignment();
+                metadata.setAssignedTopics(listTopicIds(unresolvedAssignment));
             }
             return;
         }
         if (error == Errors.FENCED_MEMBER_EPOCH || error == Errors.UNKNOWN_MEMBER_ID) {
             memberEpoch = JOIN_EPOCH;
             ownedPartitions = List.of();
+            unresolvedAssignment = null;
             loseAssignment(error);
         } else {
             handleCoordinatorError("ConsumerGroupHeartbeat", error);
@@ -138,6 +155,12 @@ final class ConsumerGroupMembership extends GroupMembership {
     private void scheduleHeartbeatRetry() {
         isHeartbeatInFlight = false;
         heartbeatTimeUs = network.computeRetryTimeUs(heartbeatFailureCount++);
+    }
+
+    private static Set<Uuid> listTopicIds(ConsumerGroupHeartbeatResponseData.Assignment assignment) {
+        return assignment.topicPartitions().stream()
+                .map(ConsumerGroupHeartbeatResponseData.TopicPartitions::topicId)
+                .collect(Collectors.toSet());
     }
 
     private Set<Integer> toPartitionIndexes(ConsumerGroupHeartbeatResponseData.Assignment assignment) {

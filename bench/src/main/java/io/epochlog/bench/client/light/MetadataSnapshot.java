@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 
@@ -32,6 +33,20 @@ final class MetadataSnapshot {
 
     int getTopicCount() {
         return topicsByIndex.size();
+    }
+
+    boolean containsTopics(Set<Uuid> topicIds) {
+        return topicIndexesById.keySet().containsAll(topicIds);
+    }
+
+    /** Returns this snapshot with the topics that only {@code earlier} has. Responses about revoked topics still need their IDs. */
+    MetadataSnapshot addEarlierTopics(MetadataSnapshot earlier) {
+        if (topicsByIndex.keySet().containsAll(earlier.topicsByIndex.keySet())) {
+            return this;
+        }
+        Map<Integer, TopicLeaders> topics = new HashMap<>(earlier.topicsByIndex);
+        topics.putAll(topicsByIndex);
+        return new MetadataSnapshot(brokers, topics);
     }
 
     Uuid getTopicId(int topicIndex) {

@@ -2,8 +2,10 @@ package io.epochlog.bench.client.light;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class MetadataUpdater {
     private final BooleanSupplier applySnapshot;
 
     private MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
+    private Set<Uuid> assignedTopicIds = Set.of();
     private boolean isRequested = true;
     private boolean isInFlight;
     private int handledDisconnectCount;
@@ -28,7 +31,9 @@ final class MetadataUpdater {
     private long backoffEndUs;
     private long expiryTimeUs = ClientNetwork.NEVER;
 
-    /** Each request in flight holds one of {@code requestPermits}, which clients may share. */
+    /** Each request in flight holds one of {@code requestPermits}, which clients may share. Without {@code topicNames},
+     * it requests the assigned topics by ID, as the Java consumer does for a {@code SubscriptionPattern}.
+     */
     MetadataUpdater(
             ClientNetwork network,
             MetadataCache cache,
@@ -46,8 +51,16 @@ final class MetadataUpdater {
         return snapshot;
     }
 
+    /** Returns whether the brokers and all named topics are known. */
     boolean hasAllTopics() {
-        return snapshot.getTopicCount() == topicNames.size();
+        return !snapshot.getBrokers().isEmpty();
+    }
+
+    void setAssignedTopics(Set<Uuid> topicIds) {
+        if (topicNames.isEmpty()) {
+            isRequested |= !assignedTopicIds.containsAll(topicIds);
+            assignedTopicIds = topicIds;
+        }
     }
 
     void requestUpdate() {
@@ -80,7 +93,9 @@ final class MetadataUpdater {
         } else {
             isInFlight = true;
             connection.sendRaw(
-                    MetadataRequest.Builder.forTopicNames(topicNames, false),
+                    topicNames.isEmpty()
+                            ? MetadataRequest.Builder.forTopicIds(assignedTopicIds)
+                            : MetadataRequest.Builder.forTopicNames(topicNames, false),
                     this::handleResponse,
                     () -> finishAttempt(false));
         }
@@ -89,12 +104,13 @@ final class MetadataUpdater {
     private void handleResponse(ByteBuffer body, short version) {
         MetadataSnapshot received = cache.decodeResponse(body, version);
         isRequested = received.getTopicCount() < topicNames.size()
+                || !received.containsTopics(assignedTopicIds)
                 || received.getBrokers().isEmpty();
         if (!received.getBrokers().isEmpty()) {
             network.replaceBrokers(received.getBrokers());
         }
         if (!isRequested) {
-            snapshot = received;
+            snapshot = received.addEarlierTopics(snapshot);
             expiryTimeUs =
                     ClientNetwork.getTimeUs() + 1000 * network.getSettings().metadataMaxAgeMs();
         }

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -59,7 +60,12 @@ final class StockConsumer implements Runnable {
     }
 
     private void pollUntilStopped(KafkaConsumer<ByteBuffer, ByteBuffer> consumer) {
-        consumer.subscribe(task.getSubscribedTopics(), new AssignmentListener(consumer));
+        String pattern = task.findSubscribedPattern();
+        if (pattern == null) {
+            consumer.subscribe(task.getSubscribedTopics(), new AssignmentListener(consumer));
+        } else {
+            consumer.subscribe(new SubscriptionPattern(pattern), new AssignmentListener(consumer));
+        }
         long commitIntervalNanos = context.workload().clients().commitIntervalMs() * 1_000_000L;
         long nextCommitNanos = System.nanoTime() + commitIntervalNanos;
         while (!isStopping) {
