@@ -2,12 +2,8 @@ package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.connection.BlockListWriter;
-import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,9 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -29,13 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One topic's entry of a Metadata response, in one version. After a change only the affected partitions are encoded
- * again, and only the blocks that hold them are copied; responses that wait to be sent share all other blocks. Confined
+ * again, and only the blocks that may hold them are copied; responses that wait to be sent share all other blocks. Confined
  * to the state thread. A block is immutable once a response refers to it.
  */
 final class EncodedTopicMetadata {
     private static final int PARTITIONS_PER_BLOCK = 32;
     private static final short FIRST_VERSION_WITH_OPERATIONS = 8;
-    private static final short FIRST_FLEXIBLE_VERSION = 9;
 
     private final short version;
     private final BitSet changedPartitions = new BitSet();
@@ -63,52 +56,57 @@ final class EncodedTopicMetadata {
     }
 
     /** Returns a new object, since a response's collection links its elements. */
-    MetadataResponseTopic createResponseTopic(MetadataImage image, Topic topic) {
+    MetadataResponseTopic createResponseTopic(PartitionEncoder encoder, Topic topic) {
         if (envelope == null) {
-            updateBlocks(image, topic.partitions());
+            updateBlocks(encoder, topic.partitions());
             envelope = createEnvelope(topic);
         }
         return envelope.duplicate();
     }
 
-    private void updateBlocks(MetadataImage image, List<PartitionState> partitions) {
-        for (int index = 0; !changedBrokerIds.isEmpty() && index < partitionCount; index++) {
-            if (!Collections.disjoint(changedBrokerIds, partitions.get(index).replicas())) {
-                changedPartitions.set(index);
-            }
-        }
+    private void updateBlocks(PartitionEncoder encoder, List<PartitionState> partitions) {
         changedPartitions.set(partitionCount, partitions.size());
         partitionCount = partitions.size();
         blocks = Arrays.copyOf(blocks, Math.ceilDiv(partitionCount, PARTITIONS_PER_BLOCK));
-        for (int index = changedPartitions.nextSetBit(0); index >= 0; ) {
+        for (int index = findNextCandidate(0); index >= 0 && index < partitionCount; ) {
             int blockIndex = index / PARTITIONS_PER_BLOCK;
-            blocks[blockIndex] = encodeBlock(image, partitions, blockIndex);
-            index = changedPartitions.nextSetBit((blockIndex + 1) * PARTITIONS_PER_BLOCK);
+            blocks[blockIndex] = encodeBlock(encoder, partitions, blockIndex);
+            index = findNextCandidate((blockIndex + 1) * PARTITIONS_PER_BLOCK);
         }
         changedPartitions.clear();
         changedBrokerIds.clear();
     }
 
-    private Block encodeBlock(MetadataImage image, List<PartitionState> partitions, int blockIndex) {
+    /** Returns the first partition from {@code firstIndex} on whose entry may have changed, or -1. */
+    private int findNextCandidate(int firstIndex) {
+        return changedBrokerIds.isEmpty() ? changedPartitions.nextSetBit(firstIndex) : firstIndex;
+    }
+
+    /** Returns null if the entry is current. Reads {@code partitions} at most once, since each read decodes a state. */
+    private @Nullable PartitionState findChangedState(List<PartitionState> partitions, int index) {
+        if (changedPartitions.get(index)) {
+            return partitions.get(index);
+        }
+        PartitionState state = changedBrokerIds.isEmpty() ? null : partitions.get(index);
+        return state == null || Collections.disjoint(changedBrokerIds, state.replicas()) ? null : state;
+    }
+
+    private Block encodeBlock(PartitionEncoder encoder, List<PartitionState> partitions, int blockIndex) {
         int firstIndex = blockIndex * PARTITIONS_PER_BLOCK;
         int[] endPositions = new int[Math.min(PARTITIONS_PER_BLOCK, partitionCount - firstIndex)];
-        ByteArrayOutputStream output = new ByteArrayOutputStream(48 * endPositions.length);
         for (int slot = 0; slot < endPositions.length; slot++) {
             int index = firstIndex + slot;
-            if (changedPartitions.get(index)) {
-                MetadataResponsePartition partition =
-                        describePartition(image, partitions.get(index)).setPartitionIndex(index);
-                ByteBuffer entry =
-                        MessageUtil.toByteBufferAccessor(partition, version).buffer();
-                output.write(entry.array(), entry.arrayOffset(), entry.remaining());
+            PartitionState changedState = findChangedState(partitions, index);
+            if (changedState != null) {
+                encoder.appendPartition(index, changedState, version);
             } else {
                 Block oldBlock = blocks[blockIndex];
                 int startPosition = slot == 0 ? 0 : oldBlock.endPositions()[slot - 1];
-                output.write(oldBlock.bytes(), startPosition, oldBlock.endPositions()[slot] - startPosition);
+                encoder.appendBytes(oldBlock.bytes(), startPosition, oldBlock.endPositions()[slot] - startPosition);
             }
-            endPositions[slot] = output.size();
+            endPositions[slot] = encoder.getSizeBytes();
         }
-        return new Block(output.toByteArray(), endPositions);
+        return new Block(encoder.takeBytes(), endPositions);
     }
 
     /** Encodes the topic without partitions, and splits it around their array's length. */
@@ -120,7 +118,7 @@ final class EncodedTopicMetadata {
                                 .setIsInternal(topic.isInternal()),
                         version)
                 .buffer();
-        boolean flexible = version >= FIRST_FLEXIBLE_VERSION;
+        boolean flexible = version >= PartitionEncoder.FIRST_FLEXIBLE_VERSION;
         int suffixLength = (version >= FIRST_VERSION_WITH_OPERATIONS ? Integer.BYTES : 0) + (flexible ? 1 : 0);
         int prefixLength = empty.remaining() - suffixLength - (flexible ? 1 : Integer.BYTES);
         ByteBuffer prefix =
@@ -136,29 +134,6 @@ final class EncodedTopicMetadata {
             sizeBytes += block.bytes().length;
         }
         return new EncodedTopic(Utils.toArray(prefix.flip()), blocks, suffix, sizeBytes).setName(topic.name());
-    }
-
-    /** R4: lists only the live members of the recorded ISR. */
-    static MetadataResponsePartition describePartition(MetadataImage image, PartitionState state) {
-        MetadataResponsePartition result =
-                new MetadataResponsePartition().setLeaderEpoch(state.epoch()).setReplicaNodes(state.replicas());
-        if (state.leader() != null && image.isLive(state.leader())) {
-            result.setLeaderId(state.leader().brokerId());
-        } else {
-            result.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
-        }
-        for (BrokerIncarnation member : state.isr()) {
-            if (image.isLive(member)) {
-                result.isrNodes().add(member.brokerId());
-            }
-        }
-        for (int brokerId : state.replicas()) {
-            BrokerState broker = image.findBroker(brokerId);
-            if (broker == null || !broker.live()) {
-                result.offlineReplicas().add(brokerId);
-            }
-        }
-        return result;
     }
 
     /** A topic entry that serializes as bytes that were encoded before, in the response's version. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encoded topic entries of Metadata responses. After a failover all clients refresh at once, and each then costs one
@@ -17,9 +18,13 @@ final class TopicMetadataCache {
     private final Map<UUID, Map<Short, EncodedTopicMetadata>> versionsByTopicId = new HashMap<>();
     private long imageIndex;
 
+    /** For the image at {@code imageIndex}, from its first response on. */
+    private @Nullable PartitionEncoder encoder;
+
     /** Must see every update, in order. A broker's liveness shows in each partition that it holds. */
     void handleMetadataUpdate(MetadataUpdate update) {
         imageIndex = update.image().getIndex();
+        encoder = null;
         if (versionsByTopicId.isEmpty()) {
             return;
         }
@@ -47,12 +52,15 @@ final class TopicMetadataCache {
     MetadataResponseTopic getResponseTopic(MetadataImage image, Topic topic, short version) {
         if (image.getIndex() != imageIndex) {
             // A listener that precedes this one has caused the response.
-            return new EncodedTopicMetadata(version).createResponseTopic(image, topic);
+            return new EncodedTopicMetadata(version).createResponseTopic(new PartitionEncoder(image), topic);
+        }
+        if (encoder == null) {
+            encoder = new PartitionEncoder(image);
         }
         return versionsByTopicId
                 .computeIfAbsent(topic.id(), _ -> new HashMap<>())
                 .computeIfAbsent(version, EncodedTopicMetadata::new)
-                .createResponseTopic(image, topic);
+                .createResponseTopic(encoder, topic);
     }
 
     private void markBrokerChanged(int brokerId) {

@@ -20,8 +20,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +48,7 @@ class TopicMetadataCacheTest {
                     new MetadataResponseTopic().setName("events").setTopicId(KafkaIds.toKafkaUuid(TOPIC_ID));
             for (PartitionState state : topic.partitions()) {
                 expected.partitions()
-                        .add(EncodedTopicMetadata.describePartition(image, state)
+                        .add(describePartition(image, state)
                                 .setPartitionIndex(expected.partitions().size()));
             }
 
@@ -60,6 +63,29 @@ class TopicMetadataCacheTest {
         assertThat(partitionCount).isGreaterThan(128);
     }
 
+    /** R4: lists only the live members of the recorded ISR. */
+    private static MetadataResponsePartition describePartition(MetadataImage image, PartitionState state) {
+        MetadataResponsePartition result =
+                new MetadataResponsePartition().setLeaderEpoch(state.epoch()).setReplicaNodes(state.replicas());
+        if (state.leader() != null && image.isLive(state.leader())) {
+            result.setLeaderId(state.leader().brokerId());
+        } else {
+            result.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+        }
+        for (BrokerIncarnation member : state.isr()) {
+            if (image.isLive(member)) {
+                result.isrNodes().add(member.brokerId());
+            }
+        }
+        for (int brokerId : state.replicas()) {
+            BrokerState broker = image.findBroker(brokerId);
+            if (broker == null || !broker.live()) {
+                result.offlineReplicas().add(brokerId);
+            }
+        }
+        return result;
+    }
+
     private static ByteBuffer encodeTopic(MetadataResponseTopic topic, short version) {
         return MessageUtil.toByteBufferAccessor(topic, version).buffer();
     }
@@ -72,7 +98,7 @@ class TopicMetadataCacheTest {
 
     private MetadataRecord createRecord() {
         int brokerId = random.nextInt(BROKER_COUNT - 2);
-        BrokerIncarnation member = new BrokerIncarnation(brokerId, 1);
+        BrokerIncarnation member = new BrokerIncarnation(brokerId, 1 + random.nextInt(2));
         if (random.nextInt(10) == 0) {
             Endpoint endpoint = new Endpoint("host", 1);
             return random.nextInt(5) == 0
@@ -84,7 +110,7 @@ class TopicMetadataCacheTest {
         return new MetadataRecord.PutPartition(
                 new PartitionId(TOPIC_ID, index),
                 new PartitionState(
-                        List.of(brokerId, brokerId + 1, brokerId + 2),
+                        IntStream.range(brokerId, brokerId + (random.nextInt(20) == 0 ? 200 : 3)).boxed().toList(),
                         List.of(),
                         member,
                         random.nextInt(100),
