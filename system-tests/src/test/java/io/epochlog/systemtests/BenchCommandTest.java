@@ -35,7 +35,8 @@ class BenchCommandTest {
 
     @ParameterizedTest
     @CsvSource({"classic, one_topic", "consumer, all", "consumer, pattern"})
-    void mixedClientsVerifyEveryRecordThroughABrokerRestartAndDeleteTheTopics(String groupProtocol, String subscription) {
+    void mixedClientsVerifyEveryRecordThroughABrokerRestartAndDeleteTheTopics(
+            String groupProtocol, String subscription) {
         JsonNode report = createBench(
                         "--clients", "light", "--stock-clients", "1", "--json", "--set", "compression=lz4")
                 .addArguments(

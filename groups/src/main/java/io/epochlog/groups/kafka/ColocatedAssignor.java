@@ -122,10 +122,12 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
     private List<Partition> listPartitions(MemberAssignment assignment, Map<Uuid, Integer> partitionCounts) {
         SortedMap<Integer, List<Partition>> partitionsByBroker = new TreeMap<>();
         List<Uuid> topicIds = new ArrayList<>(assignment.partitions().keySet());
-        topicIds.sort(Comparator.<Uuid>comparingInt(topicId -> -getIndexes(assignment, topicId).size())
+        topicIds.sort(Comparator.<Uuid>comparingInt(
+                        topicId -> -getIndexes(assignment, topicId).size())
                 .thenComparing(Comparator.naturalOrder()));
         topicIds.forEach(topicId -> {
-            for (int index : new TreeSet<>(getIndexes(assignment, topicId)).headSet(partitionCounts.getOrDefault(topicId, 0))) {
+            for (int index :
+                    new TreeSet<>(getIndexes(assignment, topicId)).headSet(partitionCounts.getOrDefault(topicId, 0))) {
                 Partition partition = locatePartition(topicId, index);
                 partitionsByBroker
                         .computeIfAbsent(partition.brokerId(), _ -> new ArrayList<>())
@@ -190,7 +192,8 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
         unassigned.forEach((location, partitions) -> unassignedByBroker
                 .computeIfAbsent(location.brokerId(), _ -> new ArrayDeque<>())
                 .addAll(partitions));
-        members.forEach(member -> member.takeSimilarPartitions(partition -> unassignedByBroker.get(partition.brokerId())));
+        members.forEach(
+                member -> member.takeSimilarPartitions(partition -> unassignedByBroker.get(partition.brokerId())));
         Queue<Partition> remainder = new ArrayDeque<>();
         unassignedByBroker.values().forEach(remainder::addAll);
         members.forEach(member -> member.takePartitions(remainder));

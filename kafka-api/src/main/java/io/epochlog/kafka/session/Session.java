@@ -94,10 +94,7 @@ public final class Session implements ClientSession {
     private ClientProfile profile = ClientProfile.UNKNOWN;
     private long unansweredBytes;
     private long unsentBytes;
-
-    /** Delays this connection's requests like {@code unsentBytes}, but takes nothing from the {@link MemoryBudget}. */
     private long unsentSharedBytes;
-
     private long previousResponseBytes;
 
     /** When the last answered request started, or when the connection was accepted. */
@@ -223,9 +220,8 @@ public final class Session implements ClientSession {
 
     @Override
     public void handleUnsentSharedBytes(long sizeBytes) {
-        boolean decreased = sizeBytes < unsentSharedBytes;
         unsentSharedBytes = sizeBytes;
-        if (decreased) {
+        if (sizeBytes == 0) {
             startWaitingExchanges();
         }
     }
@@ -372,7 +368,9 @@ public final class Session implements ClientSession {
     }
 
     public boolean canStart(StartMode startMode) {
-        return !suspended && unsentBytes + unsentSharedBytes < MAX_UNSENT_BYTES && (startMode == StartMode.PIPELINED || startedCount == 0);
+        return !suspended
+                && unsentBytes + unsentSharedBytes < MAX_UNSENT_BYTES
+                && (startMode == StartMode.PIPELINED || startedCount == 0);
     }
 
     /** Starts the request that is open on the reader of {@code handler}. Requires {@link #canStart}. */

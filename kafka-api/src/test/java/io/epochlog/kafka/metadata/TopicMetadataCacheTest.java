@@ -110,7 +110,9 @@ class TopicMetadataCacheTest {
         return new MetadataRecord.PutPartition(
                 new PartitionId(TOPIC_ID, index),
                 new PartitionState(
-                        IntStream.range(brokerId, brokerId + (random.nextInt(20) == 0 ? 200 : 3)).boxed().toList(),
+                        IntStream.range(brokerId, brokerId + (random.nextInt(20) == 0 ? 200 : 3))
+                                .boxed()
+                                .toList(),
                         List.of(),
                         member,
                         random.nextInt(100),

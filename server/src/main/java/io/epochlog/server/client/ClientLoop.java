@@ -195,7 +195,8 @@ final class ClientLoop {
      * their incomplete requests accumulate, admitting further ones would exceed the limit and close live connections.
      */
     boolean canSuspendRequests() {
-        return getBufferedBytes() <= maxBufferedBytes / 3 || resumedRequestMs < loop.getMonotonicMs() - RESUMED_REQUEST_WINDOW_MS;
+        return getBufferedBytes() <= maxBufferedBytes / 3
+                || resumedRequestMs < loop.getMonotonicMs() - RESUMED_REQUEST_WINDOW_MS;
     }
 
     /** Thread-safe. */

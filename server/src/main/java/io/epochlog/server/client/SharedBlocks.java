@@ -13,6 +13,7 @@ final class SharedBlocks {
 
     /** Arrays are compared by identity. */
     private final Object2IntOpenHashMap<byte[]> referenceCounts = new Object2IntOpenHashMap<>();
+
     private final LongConsumer memoryListener;
 
     /** {@code memoryListener} gets each change of the bytes that the blocks and the references to them take. */

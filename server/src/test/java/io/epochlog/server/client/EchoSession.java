@@ -127,7 +127,8 @@ final class EchoSession implements ClientSession {
     /** The first block is the length prefix. Others are empty, or longer than a slice. */
     private static List<byte[]> splitSharedContent() {
         List<byte[]> blocks = new ArrayList<>();
-        blocks.add(ByteBuffer.allocate(Integer.BYTES).putInt(SHARED_CONTENT.length).array());
+        blocks.add(
+                ByteBuffer.allocate(Integer.BYTES).putInt(SHARED_CONTENT.length).array());
         int[] lengths = {1_344, 0, 100_000, 1};
         for (int position = 0; position < SHARED_CONTENT.length; position += blocks.getLast().length) {
             int endPosition = Math.min(SHARED_CONTENT.length, position + lengths[blocks.size() % lengths.length]);
