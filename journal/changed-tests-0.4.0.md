@@ -114,3 +114,6 @@ A fourth model, which wrote none of them, read the last changes, some before the
 | `ProducerSnapshotTest` asserts `isLogStartInUse` | As strict for the store. The decision to wait moved to `RetentionTask` |
 | `OfflinePartitionOperator` also forces an election for ambiguous logs | Weaker for progress, in a second documented case. The highest log must still have every committed record, so no safety check is relaxed |
 | `ModelChecker` repeats a refused snapshot once expired segments are dropped | As strict for results: the second must succeed unless there is damage. It accepts the delay for any pending expiry, whereas the store refuses only above two segments |
+| `MetadataThrottleTest` lost its congested mode | The mode is deleted. Two tests with sockets require the buffer limit that it protected |
+| `MetadataResponseTest`, `AuthorizationFaultTest` send 20 times the requests | As strict: the same backlog in time, 250 clients still decode their responses, and both still require refusals |
+| `TopicMetadataCacheTest` has its own `describePartition`; `BenchCommandTest` names its subscriptions | Stricter: the reference is independent of the encoder, and both have more cases |

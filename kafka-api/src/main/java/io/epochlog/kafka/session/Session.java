@@ -579,16 +579,6 @@ public final class Session implements ClientSession {
         floodPaused = floodThrottle.isPaused();
     }
 
-    private void removeOldestExchange(Exchange exchange) {
-        oldestExchange = exchange.takeNext();
-        if (oldestExchange == null) {
-            newestExchange = null;
-        }
-        unansweredCount--;
-        startedCount--;
-        addUnansweredBytes(-exchange.getSizeBytes());
-    }
-
     /** Only a Produce request in progress keeps its reservation: a client chooses how long any other request takes. */
     private void transferAdmission(LargeRequestAdmission granted, Exchange exchange) {
         admission = null;
@@ -638,7 +628,13 @@ public final class Session implements ClientSession {
         }
         while (oldestExchange != null && oldestExchange.isCompleted()) {
             Exchange exchange = oldestExchange;
-            removeOldestExchange(exchange);
+            oldestExchange = exchange.takeNext();
+            if (oldestExchange == null) {
+                newestExchange = null;
+            }
+            unansweredCount--;
+            startedCount--;
+            addUnansweredBytes(-exchange.getSizeBytes());
             if (followsIdlePeriod(exchange)) {
                 lastIdleEndMs = exchange.getStartMs();
             }
