@@ -1,6 +1,6 @@
 package io.epochlog.server.client;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Reference2IntOpenHashMap;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -11,8 +11,7 @@ final class SharedBlocks {
 
     private static final int REFERENCE_BYTES = 8;
 
-    /** Arrays are compared by identity. */
-    private final Object2IntOpenHashMap<byte[]> referenceCounts = new Object2IntOpenHashMap<>();
+    private final Reference2IntOpenHashMap<byte[]> referenceCounts = new Reference2IntOpenHashMap<>();
 
     private final LongConsumer memoryListener;
 
