@@ -1,6 +1,6 @@
 package io.epochlog.server.client;
 
-import it.unimi.dsi.fastutil.objects.Reference2IntOpenHashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -11,7 +11,7 @@ final class SharedBlocks {
 
     private static final int REFERENCE_BYTES = 8;
 
-    private final Reference2IntOpenHashMap<byte[]> referenceCounts = new Reference2IntOpenHashMap<>();
+    private final IdentityHashMap<byte[], Integer> referenceCounts = new IdentityHashMap<>();
 
     private final LongConsumer memoryListener;
 
@@ -23,7 +23,7 @@ final class SharedBlocks {
     void retainBlocks(List<byte[]> blocks) {
         long addedBytes = (long) REFERENCE_BYTES * blocks.size();
         for (byte[] block : blocks) {
-            if (referenceCounts.addTo(block, 1) == 0) {
+            if (referenceCounts.merge(block, 1, Integer::sum) == 1) {
                 addedBytes += BLOCK_OVERHEAD_BYTES + block.length;
             }
         }
@@ -33,8 +33,8 @@ final class SharedBlocks {
     void releaseBlocks(List<byte[]> blocks) {
         long freedBytes = (long) REFERENCE_BYTES * blocks.size();
         for (byte[] block : blocks) {
-            if (referenceCounts.addTo(block, -1) == 1) {
-                referenceCounts.removeInt(block);
+            if (referenceCounts.merge(block, -1, Integer::sum) == 0) {
+                referenceCounts.remove(block);
                 freedBytes += BLOCK_OVERHEAD_BYTES + block.length;
             }
         }
