@@ -10,6 +10,7 @@ and F (crashes, hangs, access), with `recreation`, are 110 scripts on real proce
 | All 110, in batches, with the repetitions below | `a54ed20a` to `513cfe48` | Each passed. Five needed a changed premise, besides `cluster init` |
 | `recreation`, all four variants | Likewise | 0 of 22 consumers missed or repeated one of 600 records |
 | `run D recreation`, six at once, on a freshly patched copy | `b2a1b751` | 71 passed, and 1 set-up error |
+| `run D F recreation`, eight at once, with the default compiler | `6bca436b` | 109 passed. In `clients/producer-refused-forever-after-failed-batch`, the set-up's ListOffsets got `NOT_LEADER_OR_FOLLOWER` after two brokers had resumed, and is not retried. It passed 3 of 3 on `d46dc029` |
 | The five adapted scripts with `--control` | `a54ed20a` with the fix of `cluster health` | All passed |
 | The same five | `60f67e3` | All still fail, each with its original symptom |
 

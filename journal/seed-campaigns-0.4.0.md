@@ -30,6 +30,19 @@ Later builds have had far fewer seeds:
 | 1df3362c with the simulator change of 775f51cf | 520000000 to 520003999 | 520001622: [a deletion was acknowledged before it applied](#a-deletion-that-was-acknowledged-before-it-applied). Fixed |
 | The same | The first 1,500 from 530000000 that allow both forced elections and restored controllers | None |
 
+## 50,000 seeds on a1ab8b23
+
+Seeds 600000000 to 600049999 ran after the last fix of a known loss, and before the work on stalls and speed. Ten failed. None lost or duplicated a record.
+
+| Seeds | Symptom | Diagnosis |
+|---|---|---|
+| 600040400 | **Wrong answer:** a `read_committed` Fetch had records above the last stable offset that it stated | A forced election made the log recompute its open transactions while a disk read was in progress, so that offset fell to 0. `FetchCursor` now drops such records, and the seed passes on that build with the fix. No deterministic test covers it |
+| 600005851, 600006907, 600026920 | A partition stays offline after `cluster recover` | The documented wait for ambiguous logs. The simulated operator now follows that runbook, and the first two pass on that build |
+| 600008801 | No active controller for 30 s | By its log, the known issue of a controller with copied files |
+| 600000816, 600015279 | A needless `INVALID_RECORD`, in runs with forced elections and deleted records | **Open,** not diagnosed |
+| 600008400, 600048020 | A new transactional instance does not initialize in time | **Open,** not diagnosed. In the second, a repair with no damaged range keeps failing |
+| 600039305 | A replica does not become in sync | **Open,** not diagnosed. A repair of offsets 0 to 34 keeps failing at both peers |
+
 ## A deletion that was acknowledged before it applied
 
 8053903d made a leader sync its own metadata before it raises its log start, so that a recovery cannot undo an expiry. DeleteRecords was still answered once any
