@@ -62,7 +62,9 @@ class PrunedEpochTest {
         }
         // A history is pruned in the first epoch after a checkpoint has deleted the segment.
         ClusterControl.waitUntil(
-                "a checkpoint", () -> fixture.readMetric(0, "storage_checkpoints_total") > checkpointCount);
+                "the checkpoint that drops the segment",
+                () -> fixture.readMetric(0, "storage_checkpoints_total") > checkpointCount
+                        && fixture.readMetric(0, "storage_expiry_pending_logs") == 0);
         runEpochs(2);
         assertThat(fixture.readMetric(0, "pruned_epochs_total")).isPositive();
 
