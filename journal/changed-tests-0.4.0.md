@@ -117,3 +117,4 @@ A fourth model, which wrote none of them, read the last changes, some before the
 | `MetadataThrottleTest` lost its congested mode | The mode is deleted. Two tests with sockets require the buffer limit that it protected |
 | `MetadataResponseTest`, `AuthorizationFaultTest` send 20 times the requests | As strict: the same backlog in time, 250 clients still decode their responses, and both still require refusals |
 | `TopicMetadataCacheTest` has its own `describePartition`; `BenchCommandTest` names its subscriptions | Stricter: the reference is independent of the encoder, and both have more cases |
+| `PrunedEpochTest` waits until no expired segment is pending, since the first checkpoint no longer drops it | The assertions are unchanged. No second reader |
