@@ -43,10 +43,15 @@ Seeds 600000000 to 600049999 ran after the last fix of a known loss, and before 
 | 600008400, 600048020 | A new transactional instance does not initialize in time | **Open,** not diagnosed. In the second, a repair with no damaged range keeps failing |
 | 600039305 | A replica does not become in sync | **Open,** not diagnosed. A repair of offsets 0 to 34 keeps failing at both peers |
 
-## 27,500 seeds on d46dc029
+## 50,000 seeds on d46dc029
 
-Seeds from 610000000 ran after the work on stalls, Metadata responses and the controllers' restart. None failed a safety check. Two failed a progress check and are not
-diagnosed: 610022224, with a forced election and restored controllers, and 610027012, in which a transactional producer stalls for 5 s.
+Seeds 610000000 to 610049999 ran after the work on stalls, Metadata responses and the controllers' restart. Four failed, and none is diagnosed.
+
+| Seeds | Symptom |
+|---|---|
+| 610044527 | **A duplicate.** The records below 62 were deleted, both ISR members stopped, and the restarted leader appended the record of offset 58 again at 80. Whether the work on retention introduced it is unknown |
+| 610022224 | Clients stall in a run with forced elections and restored controllers |
+| 610027012, 610048432 | A transactional producer stalls for 5 s |
 
 ## A deletion that was acknowledged before it applied
 
