@@ -2,8 +2,8 @@ package io.epochlog.broker;
 
 import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.StorageListener;

@@ -14,7 +14,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.epoch.EpochEntry;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package io.epochlog.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.UUID;

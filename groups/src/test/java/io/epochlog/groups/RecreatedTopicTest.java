@@ -2,7 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

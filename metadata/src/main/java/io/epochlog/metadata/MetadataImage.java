@@ -1,6 +1,8 @@
 package io.epochlog.metadata;
 
 import io.epochlog.metadata.security.Acl;
+import io.epochlog.metadata.setting.ClusterSettings;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;

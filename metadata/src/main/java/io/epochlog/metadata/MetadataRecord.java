@@ -4,6 +4,8 @@ import io.epochlog.metadata.security.Acl;
 import io.epochlog.metadata.security.QuotaEntity;
 import io.epochlog.metadata.security.QuotaType;
 import io.epochlog.metadata.security.ScramVerifier;
+import io.epochlog.metadata.setting.ClusterSettings;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;

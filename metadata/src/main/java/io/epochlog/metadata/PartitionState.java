@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ public record PartitionState(
         @Since(2) List<OffsetGap> offsetGaps,
         @Since(3) int originalReplicaCount) {
     /** The least number of replicas of a partition. */
-    public static final int MIN_REPLICA_COUNT = 3;
+    public static final int MIN_REPLICA_COUNT = TopicConfig.MIN_REPLICA_COUNT;
 
     /** Creates a state without {@code originalReplicaCount}. */
     public PartitionState(

@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.UUID;

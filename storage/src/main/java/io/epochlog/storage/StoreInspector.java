@@ -1,7 +1,7 @@
 package io.epochlog.storage;
 
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.common.DamagedDataException;

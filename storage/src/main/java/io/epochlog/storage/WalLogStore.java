@@ -1,9 +1,9 @@
 package io.epochlog.storage;
 
 import io.epochlog.metadata.ActivationStamp;
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.node.NodeRuntime;

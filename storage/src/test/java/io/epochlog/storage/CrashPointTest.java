@@ -3,8 +3,8 @@ package io.epochlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.api.PartitionLog;

@@ -2,9 +2,9 @@ package io.epochlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.ProducerBlocksRequest;

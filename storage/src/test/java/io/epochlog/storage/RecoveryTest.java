@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.ActivationStamp;
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;

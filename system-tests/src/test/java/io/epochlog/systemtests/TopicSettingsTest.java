@@ -3,7 +3,7 @@ package io.epochlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.metadata.TopicSetting;
+import io.epochlog.metadata.setting.TopicSetting;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;

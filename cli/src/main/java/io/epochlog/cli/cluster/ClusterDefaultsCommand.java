@@ -3,7 +3,7 @@ package io.epochlog.cli.cluster;
 import io.epochlog.cli.common.AdminCommand;
 import io.epochlog.cli.common.Table;
 import io.epochlog.cli.topic.SettingChangeOptions;
-import io.epochlog.metadata.ClusterSettings;
+import io.epochlog.metadata.setting.ClusterSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -6,7 +6,7 @@ import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.BrokerState;
-import io.epochlog.metadata.TopicSetting;
+import io.epochlog.metadata.setting.TopicSetting;
 import java.io.Console;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,9 +5,9 @@ import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.placement.TopicValidation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.setting.TopicConfig;
 import java.util.List;
 
 /** R11: the protected groups of topics, and the refusal of the changes that would delete their unread records. */

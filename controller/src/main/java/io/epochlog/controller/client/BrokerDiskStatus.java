@@ -1,6 +1,6 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.WalPosition;
 
 /** What a broker's heartbeats report about its disk. Called on the state thread. */
 public interface BrokerDiskStatus {

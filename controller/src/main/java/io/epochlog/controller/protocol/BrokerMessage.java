@@ -1,13 +1,13 @@
 package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.BrokerProfile;
-import io.epochlog.metadata.DiskReport;
-import io.epochlog.metadata.WalPosition;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
+import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireReader;

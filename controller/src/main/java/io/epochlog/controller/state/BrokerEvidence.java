@@ -1,7 +1,7 @@
 package io.epochlog.controller.state;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.Map;

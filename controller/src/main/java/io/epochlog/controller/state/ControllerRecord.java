@@ -3,7 +3,7 @@ package io.epochlog.controller.state;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;

@@ -7,7 +7,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.PersistentByteArrays;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;

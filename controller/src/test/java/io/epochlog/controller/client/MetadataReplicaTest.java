@@ -10,7 +10,7 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.node.NodeRuntime;

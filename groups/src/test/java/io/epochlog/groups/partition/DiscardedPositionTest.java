@@ -6,7 +6,7 @@ import io.epochlog.groups.ClassicMember;
 import io.epochlog.groups.CoordinatorFixture;
 import io.epochlog.groups.OffsetClient;
 import io.epochlog.groups.api.GroupSettings;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;

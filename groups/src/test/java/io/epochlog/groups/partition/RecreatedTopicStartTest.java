@@ -8,7 +8,7 @@ import io.epochlog.groups.OffsetClient;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import java.util.List;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;

@@ -8,7 +8,7 @@ import io.epochlog.groups.OffsetClient;
 import io.epochlog.groups.log.OffsetsLogFormat;
 import io.epochlog.metadata.DeletedNames;
 import io.epochlog.metadata.MetadataRecord;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.epochlog.kafka.admin;
 
-import io.epochlog.metadata.ClusterSettings;
-import io.epochlog.metadata.InertSetting;
-import io.epochlog.metadata.TopicSetting;
+import io.epochlog.metadata.setting.ClusterSettings;
+import io.epochlog.metadata.setting.InertSetting;
+import io.epochlog.metadata.setting.TopicSetting;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

@@ -6,7 +6,7 @@ import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.HashMap;

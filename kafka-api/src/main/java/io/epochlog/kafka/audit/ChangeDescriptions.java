@@ -1,9 +1,9 @@
 package io.epochlog.kafka.audit;
 
 import io.epochlog.kafka.common.KafkaIds;
-import io.epochlog.metadata.ClusterSettings;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.setting.ClusterSettings;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;

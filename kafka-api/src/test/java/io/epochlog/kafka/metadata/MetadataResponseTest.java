@@ -9,7 +9,7 @@ import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.Collections;
 import java.util.IdentityHashMap;

@@ -12,7 +12,7 @@ import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

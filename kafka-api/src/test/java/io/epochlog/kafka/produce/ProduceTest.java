@@ -7,7 +7,7 @@ import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.api.AppendResult;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.epochlog.replication.append;
 
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.api.AppendResult.Status;
 import io.epochlog.replication.api.RecordSummary;
 import io.epochlog.storage.record.BatchHeader;

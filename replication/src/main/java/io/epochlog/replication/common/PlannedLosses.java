@@ -1,8 +1,8 @@
 package io.epochlog.replication.common;
 
 import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.epochlog.replication.leader;
 
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.storage.api.LogCompaction;
 import io.epochlog.storage.api.PartitionLog;

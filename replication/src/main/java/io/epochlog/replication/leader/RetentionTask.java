@@ -1,10 +1,10 @@
 package io.epochlog.replication.leader;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.TopicConfig;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.common.ReplicationContext;

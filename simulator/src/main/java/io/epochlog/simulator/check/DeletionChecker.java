@@ -3,7 +3,7 @@ package io.epochlog.simulator.check;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.epoch.EpochHistory;

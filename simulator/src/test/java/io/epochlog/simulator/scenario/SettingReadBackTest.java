@@ -3,8 +3,8 @@ package io.epochlog.simulator.scenario;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.ClusterSettings;
-import io.epochlog.metadata.TopicSetting;
+import io.epochlog.metadata.setting.ClusterSettings;
+import io.epochlog.metadata.setting.TopicSetting;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;

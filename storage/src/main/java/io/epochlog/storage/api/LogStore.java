@@ -1,9 +1,9 @@
 package io.epochlog.storage.api;
 
 import io.epochlog.metadata.ActivationStamp;
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.WalPosition;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;

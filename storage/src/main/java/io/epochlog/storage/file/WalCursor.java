@@ -1,6 +1,6 @@
 package io.epochlog.storage.file;
 
-import io.epochlog.metadata.WalPosition;
+import io.epochlog.metadata.disk.WalPosition;
 
 /**
  * A boundary between WAL frames.

@@ -1,8 +1,8 @@
 package io.epochlog.storage.log;
 
 import io.epochlog.metadata.ActivationStamp;
-import io.epochlog.metadata.DiskReport;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.file.DirectoryIdentity;
 import io.epochlog.storage.file.WalCursor;

@@ -1,6 +1,6 @@
 package io.epochlog.storage.producer;
 
-import io.epochlog.metadata.TopicConfig;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import org.jspecify.annotations.Nullable;
 

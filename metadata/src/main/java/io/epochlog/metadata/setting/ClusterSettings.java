@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.setting;
 
 import io.epochlog.runtime.KeySpelling;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ public record ClusterSettings(Map<String, String> overrides) {
     private static final CreationSetting REPLICATION_FACTOR = new CreationSetting(
             "default.replication.factor",
             "3",
-            SettingType.createRange(1, 16).clampTo(PartitionState.MIN_REPLICA_COUNT, 16),
+            SettingType.createRange(1, 16).clampTo(TopicConfig.MIN_REPLICA_COUNT, 16),
             "Replicas of a new topic; fewer than 3 are raised.");
     private static final CreationSetting AUTOMATIC_CREATION = new CreationSetting(
             "auto.create.topics.enable",

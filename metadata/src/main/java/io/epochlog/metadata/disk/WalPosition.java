@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.disk;
 
 /**
  * How far a broker's disk has progressed: the last incarnation that it durably recorded (0 if none) and the sequence

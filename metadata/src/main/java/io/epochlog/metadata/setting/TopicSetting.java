@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.setting;
 
 import io.epochlog.runtime.KeySpelling;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.setting;
 
 import io.epochlog.runtime.codec.Since;
 import java.util.Collections;
@@ -21,6 +21,9 @@ public record TopicConfig(
         @Since(2) boolean hadRetentionLimit,
         @Since(4) @Nullable ClusterSettings inherited,
         @Since(4) List<String> protectedGroupIds) {
+    /** The least number of replicas of a partition. */
+    public static final int MIN_REPLICA_COUNT = 3;
+
     public static final TopicConfig DEFAULTS = new TopicConfig(Map.of());
 
     public TopicConfig {

@@ -1,5 +1,7 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.disk;
 
+import io.epochlog.metadata.ActivationStamp;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.Since;
 import java.util.List;
 import java.util.UUID;

@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.setting;
 
 import java.util.Arrays;
 import java.util.regex.Pattern;

@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.setting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

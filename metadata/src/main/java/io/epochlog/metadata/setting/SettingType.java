@@ -1,4 +1,4 @@
-package io.epochlog.metadata;
+package io.epochlog.metadata.setting;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
