@@ -16,6 +16,13 @@ whenever another's deleted timestamp was higher. Ten later batches now show that
 rule first assumed that no request stays open for two minutes, and another tester duplicated a record with `request.timeout.ms=150000`.
 `AnswerEvidence` takes the request's timeout, and counts it from a batch at the new leader.
 
+Seed 610044527 refuted the rule a third time. An answer was lost, and the producer sent 13 further batches while that one waited for its retry. Its record was
+deleted, a later batch failed, and the renumbered record was stored again. The first guess, a regression in segment drops, was wrong: the rule is as old as 0.3.3.
+Counting successors assumes that a waiting batch blocks later ones. Java's `RecordAccumulator` and librdkafka's `rd_kafka_toppar_producer_serve` do that, but the
+protocol does not require it. No count or duration is a proof for other clients, so `ClientProfile` now grants the rule to those two only. The simulated producers
+with unordered or constant timestamps name Java and block like it; the others still overtake, and name nothing. A mutation would need about 50,000 seeds, so
+`failsRenumberedDeletedBatchOfClientThatCanRetryOutOfOrder` covers the rule.
+
 | Rejected | Why |
 |---|---|
 | The producer's last 16 batches | Java writes to a new leader while a batch waits at the former one, so an original can be thousands of batches old |

@@ -49,7 +49,7 @@ Seeds 610000000 to 610049999 ran after the work on stalls, Metadata responses an
 
 | Seeds | Symptom |
 |---|---|
-| 610044527 | **A duplicate.** The records below 62 were deleted, both ISR members stopped, and the restarted leader appended the record of offset 58 again at 80. Whether the work on retention introduced it is unknown |
+| 610044527 | **A duplicate.** The records below 62 were deleted, both ISR members stopped, and the restarted leader appended the record of offset 58 again at 80. Fixed; see bug-renumbered-retry-stored-twice.md |
 | 610022224 | Clients stall in a run with forced elections and restored controllers |
 | 610027012, 610048432 | A transactional producer stalls for 5 s |
 

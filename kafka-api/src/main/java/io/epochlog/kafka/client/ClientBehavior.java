@@ -11,6 +11,8 @@ public enum ClientBehavior {
     ABANDONS_BOOTSTRAP_SERVERS,
     /** Retries every batch that fails with a retriable error. */
     RETRIES_EVERY_BATCH,
+    /** Sends no later batch of a partition while an earlier one waits for its retry. */
+    RETRIES_IN_ORDER,
     /** Reuses sequences, and keeps the timestamps of every retry. docs/producers.md has the rules. */
     KEEPS_TIMESTAMPS,
     /** Like {@link #KEEPS_TIMESTAMPS}, by a client ID, which any application can choose. */

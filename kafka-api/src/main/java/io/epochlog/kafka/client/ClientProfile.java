@@ -16,10 +16,12 @@ import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMP
 import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
+import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY;
 import static io.epochlog.kafka.client.ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.TOLERATES_OMITTED_BROKERS;
 
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.TimestampEvidence;
 import java.util.EnumSet;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class ClientProfile {
                     matchName(".*rdkafka.*|confluent-kafka.*")
                             .or(client -> client.software().version().contains("rdkafka")),
                     RETRIES_EVERY_BATCH,
+                    RETRIES_IN_ORDER,
                     LISTS_CONCURRENTLY),
             // These need none of librdkafka's guards. It always sends a name, and any other name can be a binding's.
             new Rule(
@@ -49,6 +52,7 @@ public final class ClientProfile {
                     KEEPS_ERRORS_OF_LISTING_VERSION_0),
             new Rule(
                     matchName("apache-kafka-java"),
+                    RETRIES_IN_ORDER,
                     REPEATS_AFTER_DISCONNECT,
                     ABANDONS_BOOTSTRAP_SERVERS,
                     MERGES_LISTINGS,
@@ -113,7 +117,11 @@ public final class ClientProfile {
         return behaviors.contains(behavior);
     }
 
-    public TimestampEvidence getTimestampEvidence() {
+    public RetryBehavior getRetryBehavior(int requestTimeoutMs) {
+        return new RetryBehavior(hasBehavior(RETRIES_IN_ORDER), requestTimeoutMs, getTimestampEvidence());
+    }
+
+    private TimestampEvidence getTimestampEvidence() {
         if (hasBehavior(KEEPS_TIMESTAMPS)) {
             return TimestampEvidence.DECLARED;
         }

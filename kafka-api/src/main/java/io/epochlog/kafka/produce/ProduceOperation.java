@@ -22,7 +22,7 @@ import io.epochlog.replication.transaction.TransactionalBatch;
 import io.epochlog.runtime.StageSampler;
 import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerBatch;
-import io.epochlog.storage.producer.TimestampEvidence;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.TransactionBatches;
 import java.nio.ByteBuffer;
@@ -245,8 +245,8 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         @Override
-        public TimestampEvidence getTimestampEvidence() {
-            return exchange.getSession().getProfile().getTimestampEvidence();
+        public RetryBehavior getRetryBehavior() {
+            return exchange.getSession().getProfile().getRetryBehavior(requestTimeoutMs);
         }
 
         @Override
@@ -259,11 +259,6 @@ final class ProduceOperation implements ResponseFrame {
         @Override
         public RecordSummary getRecordSummary() {
             return records;
-        }
-
-        @Override
-        public int getRequestTimeoutMs() {
-            return requestTimeoutMs;
         }
 
         @Override

@@ -21,7 +21,8 @@ final class ClientProfileTest {
     })
     void presumesTimestampsOnlyFromDefaultClientId(String softwareName, String clientId, TimestampEvidence expected) {
         assertThat(ClientProfile.resolveProfile(new ClientProfile.Software(softwareName, ""), clientId)
-                        .getTimestampEvidence())
+                        .getRetryBehavior(0)
+                        .timestampEvidence())
                 .isEqualTo(expected);
     }
 
@@ -33,7 +34,10 @@ final class ClientProfileTest {
     })
     void recognizesLibrdkafkaByNameOrVersion(String softwareName, String softwareVersion) {
         assertThat(listBehaviors(softwareName, softwareVersion))
-                .containsExactly(ClientBehavior.RETRIES_EVERY_BATCH, ClientBehavior.LISTS_CONCURRENTLY);
+                .containsExactly(
+                        ClientBehavior.RETRIES_EVERY_BATCH,
+                        ClientBehavior.RETRIES_IN_ORDER,
+                        ClientBehavior.LISTS_CONCURRENTLY);
     }
 
     @Test

@@ -109,6 +109,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
         if (nextLeaderId != leaderId) {
             moveLeader(nextLeaderId);
         }
+        reconnectAsSoftware("apache-kafka-java");
         deleteAllRecords();
         // The client can still use the former leader until it first writes to the next.
         cluster.simulation.runForMs(200_000);
@@ -118,6 +119,21 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
             assertAppended(0, sequence, "b");
         }
         assertResult(1, 0, "c", appended ? "" + getLog().getLogEndOffset() : FAIL);
+    }
+
+    /** The answer to the first batch is lost, and later batches are sent while it waits for its retry. */
+    @ParameterizedTest(name = "softwareName={0}")
+    @ValueSource(strings = {"sarama", "unknown-library"})
+    void failsRenumberedDeletedBatchOfClientThatCanRetryOutOfOrder(String softwareName) {
+        assertResult(0, 0, "a", "0");
+        reconnectAsSoftware(softwareName);
+        deleteAllRecords();
+        for (int sequence = 1; sequence <= 11; sequence++) {
+            assertAppended(0, sequence, "b");
+        }
+        assertResult(1, 0, "a", FAIL);
+        timestampMs++;
+        assertAppended(2, 0, "c");
     }
 
     /** An application gives KafkaJS its failed records again, together with new ones. */
@@ -181,6 +197,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     void failsRenumberedDeletedBatchWithinLongRequestTimeout() {
         assertResult(0, 0, "a", "0");
         moveLeader(2);
+        reconnectAsSoftware("apache-kafka-java");
         deleteAllRecords();
         for (int sequence = 1; sequence <= 11; sequence++) {
             assertAppended(0, sequence, "b");
@@ -195,6 +212,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     void failsRenumberedDeletedBatchAfterAClockJump() {
         assertResult(0, 0, "a", "0");
         moveLeader(2);
+        reconnectAsSoftware("apache-kafka-java");
         deleteAllRecords();
         assertAppended(0, 1, "b");
         for (int brokerId = 1; brokerId <= 3; brokerId++) {

@@ -69,11 +69,7 @@ public final class ComparisonQueue {
         List<WaitingBatch> batches = new ArrayList<>(List.of(batch));
         batchesByProducerId.put(producerId, batches);
         log.matchBatch(
-                copy,
-                batch.callback().getRequestTimeoutMs(),
-                batch.callback().getTimestampEvidence(),
-                batch.callback().getGapEvidence(),
-                match -> {
+                copy, batch.callback().getRetryBehavior(), batch.callback().getGapEvidence(), match -> {
                     memory.releaseComparison(copy.limit());
                     batchesByProducerId.remove(producerId);
                     // After a timeout, the result serves the client's next retry.

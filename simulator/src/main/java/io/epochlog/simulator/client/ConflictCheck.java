@@ -23,6 +23,7 @@ final class ConflictCheck {
 
     private final CommittedLog committed;
     private final boolean storesTimestampBound;
+    private final boolean namesJavaClient;
     private final Set<SentBatch> sentBatches = new LinkedHashSet<>();
     private final Set<SentBatch> overtakenBatches = new LinkedHashSet<>();
     private final SortedMap<Long, SentBatch> acknowledgedBatches = new TreeMap<>();
@@ -43,7 +44,8 @@ final class ConflictCheck {
     }
 
     /** {@code storesTimestampBound} means that the log has had feature version 3 from its creation. */
-    ConflictCheck(CommittedLog committed, boolean storesTimestampBound) {
+    ConflictCheck(CommittedLog committed, boolean storesTimestampBound, boolean namesJavaClient) {
+        this.namesJavaClient = namesJavaClient;
         this.storesTimestampBound = storesTimestampBound;
         this.committed = committed;
     }
@@ -131,7 +133,7 @@ final class ConflictCheck {
         return other.epoch() < batch.epoch() && (repeatsRecord || mayPrecedeSkippedSequences);
     }
 
-    /** A retained sequence 0 shows that the client renumbers no earlier batch, and so do ten retained batches at one leader. */
+    /** A retained sequence 0 shows that the client renumbers no earlier batch, and so do ten of Java's at one leader. */
     private boolean hasAnsweredDeletedBatches(SentBatch batch) {
         long limitOffset = minOffsetsByRecordId.getOrDefault(batch.recordIds().getFirst(), 0L);
         List<SentBatch> retained = acknowledgedBatches.tailMap(committed.getHighestLogStartOffset()).entrySet().stream()
@@ -141,7 +143,9 @@ final class ConflictCheck {
                 .toList();
         return committed.getForcedEpoch() < 0
                 && (retained.stream().anyMatch(other -> other.firstSequence() == 0)
-                        || (committed.hasOneLeaderEpoch() && retained.size() >= MIN_SUCCESSOR_COUNT));
+                        || (namesJavaClient
+                                && committed.hasOneLeaderEpoch()
+                                && retained.size() >= MIN_SUCCESSOR_COUNT));
     }
 
     /** A producer entry has the digests of the last five batches of its epoch. */

@@ -89,8 +89,11 @@ public final class ProducerActor extends ClientActor {
         this.committed = committed;
         this.allocatedProducerIds = allocatedProducerIds;
         meanIntervalMs = simulation.getRandom().nextInt(60, 500);
-        conflicts = new ConflictCheck(committed, startedAtVersion3);
         behavior = ProducerBehavior.drawBehavior(simulation.getRandom());
+        conflicts = new ConflictCheck(committed, startedAtVersion3, behavior.namesJavaClient());
+        if (behavior.namesJavaClient()) {
+            client.setSoftwareName("apache-kafka-java");
+        }
         generator = new RecordGenerator(simulation, committed, behavior, topic, producerIndex);
         requestProducerId();
         scheduleBurst();
@@ -121,7 +124,7 @@ public final class ProducerActor extends ClientActor {
                 throw committed.createViolation("P4", "producerId=" + response.producerId() + " was allocated twice");
             } else {
                 producerId = response.producerId();
-                conflicts = new ConflictCheck(committed, startedAtVersion3);
+                conflicts = new ConflictCheck(committed, startedAtVersion3, behavior.namesJavaClient());
                 startEpoch(0);
             }
         });
@@ -273,6 +276,9 @@ public final class ProducerActor extends ClientActor {
                 leader != null && index < Math.min(behavior.getMaxInFlightCount(), pendingBatches.size());
                 index++) {
             PendingBatch batch = pendingBatches.get(index);
+            if (batch.awaitsRetry && behavior.namesJavaClient()) {
+                return;
+            }
             if (!batch.inFlight) {
                 if (batch.sent && index > 0) {
                     if (behavior.orderedRetries()) {
@@ -309,6 +315,7 @@ public final class ProducerActor extends ClientActor {
         final long createdMs;
         final ConflictCheck.SentBatch numbering;
         boolean inFlight;
+        boolean awaitsRetry;
         boolean sent;
 
         /** Takes the producer's next sequences. */
@@ -424,7 +431,9 @@ public final class ProducerActor extends ClientActor {
                 client.updateLeader(partitionId.index(), hint.leaderId(), hint.leaderEpoch());
             }
             client.refreshMetadata();
+            batch.awaitsRetry = true;
             retryAfterBackoff(() -> {
+                batch.awaitsRetry = false;
                 batch.inFlight = false;
                 if (hasUsedAllRetries() && pendingBatches.remove(batch)) {
                     rollBackSequence(batch);

@@ -5,10 +5,16 @@ import java.util.random.RandomGenerator;
 /**
  * The ways in which stock producers and their applications differ.
  *
+ * @param namesJavaClient whether it names the Java client, and like that sends nothing while a batch waits for its retry
  * @param orderedRetries whether only the oldest unacknowledged batch is retried, as in Java, or each after its own backoff
  * @param repeatsRecords whether the application sends some records several times, with one timestamp
  */
-record ProducerBehavior(boolean orderedRetries, Numbering numbering, Timestamps timestamps, boolean repeatsRecords) {
+record ProducerBehavior(
+        boolean namesJavaClient,
+        boolean orderedRetries,
+        Numbering numbering,
+        Timestamps timestamps,
+        boolean repeatsRecords) {
     /** How sequences continue after a final error. */
     enum Numbering {
         /** From 0 in the next epoch, unacknowledged batches included, as in Java and librdkafka. */
@@ -32,9 +38,10 @@ record ProducerBehavior(boolean orderedRetries, Numbering numbering, Timestamps 
     static ProducerBehavior drawBehavior(RandomGenerator random) {
         if (random.nextInt(4) == 0) {
             Timestamps timestamps = Timestamps.values()[random.nextInt(Timestamps.values().length)];
-            return new ProducerBehavior(true, Numbering.RENUMBER, timestamps, random.nextBoolean());
+            return new ProducerBehavior(true, true, Numbering.RENUMBER, timestamps, random.nextBoolean());
         }
         return new ProducerBehavior(
+                false,
                 random.nextBoolean(),
                 Numbering.values()[random.nextInt(Numbering.values().length)],
                 Timestamps.ASCENDING,

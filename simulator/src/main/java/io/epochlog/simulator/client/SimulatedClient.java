@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -30,6 +31,7 @@ public final class SimulatedClient {
     private int lastFailedBrokerId = -1;
     private long copyArrivalMs;
     private boolean unreliable;
+    private @Nullable String softwareName;
 
     public SimulatedClient(SimulatedCluster cluster, String topicName) {
         this.cluster = cluster;
@@ -41,6 +43,11 @@ public final class SimulatedClient {
                 simulation.scheduleMs(1, connection::abort);
             }
         });
+    }
+
+    /** Makes each new connection begin with an ApiVersions request that has {@code name}. */
+    void setSoftwareName(String name) {
+        softwareName = name;
     }
 
     /** Sets whether messages are sometimes delayed by seconds, and connections sometimes reset. */
@@ -142,6 +149,14 @@ public final class SimulatedClient {
             connection =
                     new BrokerConnection(simulation, broker, this::drawDelayNanos, () -> lastFailedBrokerId = brokerId);
             connections.put(brokerId, connection);
+            if (softwareName != null) {
+                connection.sendRequest(
+                        new ApiVersionsRequestData()
+                                .setClientSoftwareName(softwareName)
+                                .setClientSoftwareVersion("1"),
+                        (short) 3,
+                        _ -> {});
+            }
         }
         connection.sendRequest(request, (short) version, (ResponseHandler<ApiMessage>) handler);
         if (unreliable && simulation.getRandom().nextInt(50) == 0) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Shows that each accepted cause of INVALID_RECORD needs all of its conditions. */
 final class ConflictCheckTest {
     private final CommittedLog committed = new CommittedLog(new PartitionId(new UUID(1, 1), 0), true);
-    private final ConflictCheck check = new ConflictCheck(committed, true);
+    private final ConflictCheck check = new ConflictCheck(committed, true, true);
 
     @Test
     void renumberedBatchMayFailOnlyIfStored() {

@@ -10,8 +10,8 @@ import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.GapEvidence;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.SequenceCheck;
-import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -86,11 +86,7 @@ public interface PartitionLog {
      * not. Until the callback runs, the caller neither changes the buffer nor appends a batch of that producer.
      */
     void matchBatch(
-            ByteBuffer batch,
-            int requestTimeoutMs,
-            TimestampEvidence timestampEvidence,
-            GapEvidence gapEvidence,
-            Consumer<BatchMatch> callback);
+            ByteBuffer batch, RetryBehavior retryBehavior, GapEvidence gapEvidence, Consumer<BatchMatch> callback);
 
     /**
      * Copies whole, validated batches to the log end, and updates the producer state. Their base offsets continue the

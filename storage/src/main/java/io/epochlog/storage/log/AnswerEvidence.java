@@ -2,6 +2,7 @@ package io.epochlog.storage.log;
 
 import io.epochlog.storage.cache.CachedBatches;
 import io.epochlog.storage.producer.ProducerBatch;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.reader.StoredLog;
 
 /**
@@ -16,21 +17,26 @@ final class AnswerEvidence {
     private static final long TIMEOUT_MARGIN_MS = 60_000;
 
     private final LogState log;
+
+    /** Another client can send any number of batches while an earlier one waits for its retry. */
+    private final boolean retriesInOrder;
+
     private final long maxRequestAgeMs;
     private int leaderEpoch = -1;
     private int successorCount;
     private long successorTimeMs;
     private boolean proven;
 
-    AnswerEvidence(LogState log, int requestTimeoutMs) {
+    AnswerEvidence(LogState log, RetryBehavior retryBehavior) {
         this.log = log;
-        maxRequestAgeMs = Math.max(0, requestTimeoutMs) + TIMEOUT_MARGIN_MS;
+        retriesInOrder = retryBehavior.ordered();
+        maxRequestAgeMs = Math.max(0, retryBehavior.requestTimeoutMs()) + TIMEOUT_MARGIN_MS;
     }
 
     /** Returns true once, for the newest batch whose predecessors were all answered. */
     boolean addBatch(ProducerBatch batch) {
         int batchLeaderEpoch = log.getHistory().findEpochAt(batch.baseOffset());
-        if (proven || batchLeaderEpoch < 0) {
+        if (!retriesInOrder || proven || batchLeaderEpoch < 0) {
             return false;
         }
         successorCount = batchLeaderEpoch == leaderEpoch ? successorCount + 1 : 1;

@@ -12,6 +12,7 @@ import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.ProducerEntry;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.reader.IndexedRange;
 import io.epochlog.storage.reader.SegmentReader;
@@ -94,17 +95,16 @@ public final class ProducerBatchSearch {
             ReadExecutor reads,
             @Nullable DroppedTimestamps producerLoss,
             boolean canRepairEvidence,
-            int requestTimeoutMs,
-            TimestampEvidence timestampEvidence,
+            RetryBehavior retryBehavior,
             GapEvidence gapEvidence,
             ByteBuffer batch,
             Consumer<BatchMatch> callback) {
         this.producerLoss = producerLoss;
         this.canRepairEvidence = canRepairEvidence;
-        answerEvidence = new AnswerEvidence(log, requestTimeoutMs);
+        answerEvidence = new AnswerEvidence(log, retryBehavior);
         this.log = log;
         this.cache = cache;
-        this.timestampEvidence = timestampEvidence;
+        timestampEvidence = retryBehavior.timestampEvidence();
         this.gapEvidence = gapEvidence;
         this.reads = reads;
         this.batch = batch;

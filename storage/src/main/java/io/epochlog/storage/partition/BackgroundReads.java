@@ -13,7 +13,7 @@ import io.epochlog.storage.log.ProducerBatchSearch;
 import io.epochlog.storage.log.TimestampSearch;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.GapEvidence;
-import io.epochlog.storage.producer.TimestampEvidence;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordFormatException;
@@ -127,11 +127,7 @@ final class BackgroundReads {
     }
 
     void matchBatch(
-            ByteBuffer batch,
-            int requestTimeoutMs,
-            TimestampEvidence timestampEvidence,
-            GapEvidence gapEvidence,
-            Consumer<BatchMatch> callback) {
+            ByteBuffer batch, RetryBehavior retryBehavior, GapEvidence gapEvidence, Consumer<BatchMatch> callback) {
         if (log.isDeleted()) {
             context.loop().execute(() -> callback.accept(new BatchMatch.Unreadable()));
         } else {
@@ -141,8 +137,7 @@ final class BackgroundReads {
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
                             repairs.canRepairEvidence(),
-                            requestTimeoutMs,
-                            timestampEvidence,
+                            retryBehavior,
                             gapEvidence,
                             batch,
                             callback)

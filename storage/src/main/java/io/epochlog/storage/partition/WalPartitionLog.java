@@ -24,8 +24,8 @@ import io.epochlog.storage.log.ProducerTracker;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerEntry;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.SequenceCheck;
-import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.repair.RepairScheduler;
 import io.epochlog.storage.repair.SnapshotDownload;
@@ -160,12 +160,8 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void matchBatch(
-            ByteBuffer batch,
-            int requestTimeoutMs,
-            TimestampEvidence timestampEvidence,
-            GapEvidence gapEvidence,
-            Consumer<BatchMatch> callback) {
-        reads.matchBatch(batch, requestTimeoutMs, timestampEvidence, gapEvidence, callback);
+            ByteBuffer batch, RetryBehavior retryBehavior, GapEvidence gapEvidence, Consumer<BatchMatch> callback) {
+        reads.matchBatch(batch, retryBehavior, gapEvidence, callback);
     }
 
     @Override

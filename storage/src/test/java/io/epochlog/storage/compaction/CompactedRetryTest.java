@@ -9,7 +9,7 @@ import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.GapEvidence;
-import io.epochlog.storage.producer.TimestampEvidence;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RetryEvidence;
 import io.epochlog.storage.snapshot.LogSnapshot;
@@ -207,8 +207,8 @@ final class CompactedRetryTest {
 
     private BatchMatch matchBatch(KeyedLog replica, ByteBuffer batch) {
         return replica.fixture()
-                .awaitResult(callback ->
-                        replica.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, gapEvidence, callback));
+                .awaitResult(
+                        callback -> replica.getLog().matchBatch(batch, RetryBehavior.UNKNOWN, gapEvidence, callback));
     }
 
     private ByteBuffer createBatch(int producerEpoch, int firstSequence, String... keys) {

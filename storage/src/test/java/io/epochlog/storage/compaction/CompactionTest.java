@@ -9,8 +9,8 @@ import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.GapEvidence;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.SequenceCheck;
-import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.quarantine.QuarantineReader;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordCursor;
@@ -138,13 +138,11 @@ final class CompactionTest {
                     .isEqualTo(new SequenceCheck.Next());
             assertThat(replica.fixture()
                             .<BatchMatch>awaitResult(callback -> replica.getLog()
-                                    .matchBatch(
-                                            sent.get(24), 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
+                                    .matchBatch(sent.get(24), RetryBehavior.UNKNOWN, GapEvidence.FLAGGED, callback)))
                     .isEqualTo(new BatchMatch.Stored(24, 25));
             assertThat(replica.fixture()
                             .<BatchMatch>awaitResult(callback -> replica.getLog()
-                                    .matchBatch(
-                                            sent.get(23), 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
+                                    .matchBatch(sent.get(23), RetryBehavior.UNKNOWN, GapEvidence.FLAGGED, callback)))
                     .isEqualTo(new BatchMatch.Conflict(false));
         }
     }
@@ -169,7 +167,7 @@ final class CompactionTest {
                 .buffer();
         assertThat(copy.fixture()
                         .<BatchMatch>awaitResult(callback -> copy.getLog()
-                                .matchBatch(renumbered, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
+                                .matchBatch(renumbered, RetryBehavior.UNKNOWN, GapEvidence.FLAGGED, callback)))
                 .isEqualTo(new BatchMatch.Conflict(false));
     }
 

@@ -290,8 +290,7 @@ class DeletedBatchMatchTest {
         LongFunction<BatchMatch> matches = timestampMs -> first.awaitResult(callback -> first.getLog()
                 .matchBatch(
                         createBatch(0, 0, timestampMs, "a"),
-                        0,
-                        TimestampEvidence.PRESUMED,
+                        new RetryBehavior(false, 0, TimestampEvidence.PRESUMED),
                         GapEvidence.FLAGGED,
                         callback));
 
@@ -419,8 +418,8 @@ class DeletedBatchMatchTest {
     }
 
     private static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback ->
-                fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback));
+        return fixture.awaitResult(
+                callback -> fixture.getLog().matchBatch(batch, RetryBehavior.UNKNOWN, GapEvidence.FLAGGED, callback));
     }
 
     private static ByteBuffer createBatch(long producerId, int producerEpoch, long timestampMs, String value) {

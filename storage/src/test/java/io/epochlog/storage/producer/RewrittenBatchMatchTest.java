@@ -65,7 +65,7 @@ final class RewrittenBatchMatchTest {
 
     private BatchMatch matchBatch(ByteBuffer batch) {
         return fixture.awaitResult(
-                callback -> log.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback));
+                callback -> log.getLog().matchBatch(batch, RetryBehavior.UNKNOWN, GapEvidence.FLAGGED, callback));
     }
 
     private static ByteBuffer createBatch(int producerEpoch, String... keys) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Dropping a segment must not fail a batch for which the log had the proof. */
 public class SegmentDropMatchTest {
     private static final BatchMatch ABSENT = new BatchMatch.Absent(false);
+    private static final RetryBehavior ORDERED_RETRIES = new RetryBehavior(true, 0, TimestampEvidence.NONE);
 
     /** The producer's last ten batches prove that it has had the answers to the others. */
     @Test
@@ -37,7 +38,7 @@ public class SegmentDropMatchTest {
         List<BatchMatch> matches = new ArrayList<>();
 
         fixture.disk.getAccessCounts().resetCounts();
-        fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, matches::add);
+        fixture.getLog().matchBatch(batch, ORDERED_RETRIES, GapEvidence.FLAGGED, matches::add);
         fixture.waitUntil(() -> fixture.disk.getAccessCounts().getReadCount() >= 20);
         fixture.node.stallLoops("segment-reader-", 500);
         fixture.getLog().advanceLogStart(45);
@@ -151,8 +152,8 @@ public class SegmentDropMatchTest {
     }
 
     public static BatchMatch matchBatch(StoreFixture fixture, ByteBuffer batch) {
-        return fixture.awaitResult(callback ->
-                fixture.getLog().matchBatch(batch, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback));
+        return fixture.awaitResult(
+                callback -> fixture.getLog().matchBatch(batch, ORDERED_RETRIES, GapEvidence.FLAGGED, callback));
     }
 
     public static ByteBuffer createBatch(int producerEpoch, int sequence, long timestampMs, String value) {

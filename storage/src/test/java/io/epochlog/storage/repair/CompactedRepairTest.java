@@ -10,7 +10,7 @@ import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.producer.GapEvidence;
-import io.epochlog.storage.producer.TimestampEvidence;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,7 +97,7 @@ final class CompactedRepairTest {
                 .buffer();
         assertThat(target.fixture()
                         .<BatchMatch>awaitResult(callback -> target.getLog()
-                                .matchBatch(retry, 0, TimestampEvidence.NONE, GapEvidence.FLAGGED, callback)))
+                                .matchBatch(retry, RetryBehavior.UNKNOWN, GapEvidence.FLAGGED, callback)))
                 .isEqualTo(new BatchMatch.Stored(16, 17));
     }
 
