@@ -6,7 +6,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.ReplicationSettings;
-import io.epochlog.replication.clock.ActiveClock;
+import io.epochlog.replication.clock.HeartbeatSchedule;
 import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.replication.clock.RetentionClock;
 import io.epochlog.replication.common.MetadataRefresher;
@@ -20,6 +20,7 @@ import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.retention.RetentionRequest;
 import io.epochlog.replication.transaction.Participants;
+import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
@@ -47,6 +48,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final ControllerChannel controller;
     private final LogStore store;
     private final ActiveClock clock;
+    private final HeartbeatSchedule heartbeats;
     private final MedianClock medianClock;
     private final RetentionClock retentionClock;
     private final ReplicationMetrics metrics;
@@ -66,7 +68,8 @@ public final class ReplicaManager implements LocalReplicas {
         this.settings = settings;
         this.controller = controller;
         this.store = store;
-        clock = new ActiveClock(runtime.loop());
+        clock = new ActiveClock(runtime.loop(), ReplicationSettings.TICK_INTERVAL_MS);
+        heartbeats = new HeartbeatSchedule(runtime.loop(), clock);
         medianClock = new MedianClock(runtime.loop(), runtime.nodeId(), controller::getImage);
         retentionClock = new RetentionClock(runtime.loop(), controller, medianClock);
         metrics = new ReplicationMetrics(runtime.metrics());
@@ -77,7 +80,8 @@ public final class ReplicaManager implements LocalReplicas {
         transactionParticipants = new Participants(runtime, controller, this::findLeader);
         leadershipListeners.add(transactionParticipants::handleLeadership);
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
-            clock.handleTick();
+            clock.recordTick();
+            heartbeats.handleTick();
             medianClock.updateMedian();
             retentionClock.handleTick();
             runIfServing(ReplicaSet::handleTick);
@@ -140,6 +144,7 @@ public final class ReplicaManager implements LocalReplicas {
                         new MetadataRefresher(controller),
                         store,
                         clock,
+                        heartbeats,
                         medianClock,
                         retentionClock,
                         proposals,

@@ -8,6 +8,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.disk.WalPosition;
+import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,8 +33,11 @@ public final class FailureDetector {
     private final ExitEvidence exits;
     private final Runnable onChange;
     private final Map<Integer, Health> healthByBroker = new HashMap<>();
-    private long lastTickMs;
+    private final ActiveClock clock;
+
+    /** The reading of {@link #clock} at the last tick. */
     private long observedMs;
+
     private long graceEndMs;
     private boolean closed;
 
@@ -49,7 +53,7 @@ public final class FailureDetector {
         this.committedState = committedState;
         this.exits = exits;
         this.onChange = onChange;
-        lastTickMs = runtime.loop().getMonotonicMs();
+        clock = new ActiveClock(runtime.loop(), settings.tickIntervalMs());
         graceEndMs = settings.graceMs();
     }
 
@@ -62,10 +66,8 @@ public final class FailureDetector {
     }
 
     public void runTick() {
-        long nowMs = runtime.loop().getMonotonicMs();
-        long elapsedMs = nowMs - lastTickMs;
-        lastTickMs = nowMs;
-        observedMs += Math.min(elapsedMs, 2 * settings.tickIntervalMs());
+        long elapsedMs = clock.recordTick();
+        observedMs = clock.getActiveMs();
         if (elapsedMs > settings.sessionTimeoutMs() / 2) {
             extendGrace();
         }

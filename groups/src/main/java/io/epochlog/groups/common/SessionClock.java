@@ -1,27 +1,24 @@
 package io.epochlog.groups.common;
 
+import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.EventLoop;
 
-/**
- * Time during which the group thread could process heartbeats. A pause of the process or a long task counts as two ticks
- * at most, so that it expires no live member. Confined to the group thread.
- */
+/** The {@link ActiveClock} of the group thread, which ticks only while a member has a deadline. Confined to that thread. */
 public final class SessionClock {
-    private static final long TICK_INTERVAL_NANOS = 200_000_000;
+    private static final long TICK_INTERVAL_MS = 200;
 
     private final EventLoop loop;
-    private long activeNanosAtTick;
-    private long monotonicNanosAtTick;
+    private final ActiveClock clock;
     private long latestDeadlineNanos;
     private boolean ticking;
 
     public SessionClock(EventLoop loop) {
         this.loop = loop;
+        clock = new ActiveClock(loop, TICK_INTERVAL_MS);
     }
 
     public long getActiveNanos() {
-        return activeNanosAtTick
-                + (ticking ? Math.min(loop.getMonotonicNanos() - monotonicNanosAtTick, 2 * TICK_INTERVAL_NANOS) : 0);
+        return clock.getActiveNanos();
     }
 
     /** Returns the active time after {@code delayNanos}. The clock stops once all such deadlines have passed. */
@@ -35,11 +32,10 @@ public final class SessionClock {
     }
 
     private void handleTick() {
-        activeNanosAtTick = getActiveNanos();
-        monotonicNanosAtTick = loop.getMonotonicNanos();
-        ticking = activeNanosAtTick < latestDeadlineNanos;
+        clock.recordTick();
+        ticking = getActiveNanos() < latestDeadlineNanos;
         if (ticking) {
-            loop.scheduleNanos(TICK_INTERVAL_NANOS, this::handleTick);
+            loop.scheduleMs(TICK_INTERVAL_MS, this::handleTick);
         }
     }
 }

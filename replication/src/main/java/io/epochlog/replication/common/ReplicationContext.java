@@ -6,10 +6,11 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.ReplicationSettings;
-import io.epochlog.replication.clock.ActiveClock;
+import io.epochlog.replication.clock.HeartbeatSchedule;
 import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.replication.clock.RetentionClock;
 import io.epochlog.replication.retention.RetentionChannel;
+import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
@@ -23,6 +24,7 @@ public record ReplicationContext(
         MetadataRefresher refresher,
         LogStore store,
         ActiveClock clock,
+        HeartbeatSchedule heartbeats,
         MedianClock medianClock,
         RetentionClock retentionClock,
         ProposalSender proposals,

@@ -140,7 +140,7 @@ final class FollowerSession {
         }
         if (link == null) {
             connect();
-        } else if (context.clock().isHeartbeatDue(link.lastSendMs)
+        } else if (context.heartbeats().isHeartbeatDue(link.lastSendMs)
                 || link.sentDiskFull != context.store().isDiskFull()) {
             link.fetchDue = true;
             sendFetch();

@@ -2,7 +2,7 @@ package io.epochlog.replication.leader;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.replication.clock.ActiveClock;
+import io.epochlog.runtime.ActiveClock;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one follower incarnation. Times are on the {@link ActiveClock}. */

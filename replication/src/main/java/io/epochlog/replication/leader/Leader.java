@@ -62,13 +62,27 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     private long minLogStartOffset;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long lastAppendMs;
-    private boolean started;
-    private boolean epochCommitted;
-    private boolean confirmed = true;
-    private boolean fenced;
-    private boolean ended;
+    private Phase phase = Phase.STARTING;
+    private Authority authority = Authority.CONFIRMED;
     private boolean watched;
     private boolean awaitingLocalDisk;
+
+    /** How far the epoch has come. It only advances, and keeps its value when the leadership ends. */
+    private enum Phase {
+        /** R3: the controller has not committed the epoch's start yet, and the log does not change. */
+        STARTING,
+        /** Batches are appended and replicated, but the high watermark can be stale. */
+        STARTED,
+        /** The ISR holds the epoch's start. */
+        COMMITTED
+    }
+
+    /** R10: whether the leader may answer. The first two alternate, and the last is final. */
+    private enum Authority {
+        CONFIRMED,
+        UNCONFIRMED,
+        ENDED
+    }
 
     Leader(LeaderSet leaderSet, PartitionLog log, PartitionState state) {
         this.leaderSet = leaderSet;
@@ -101,17 +115,17 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public boolean hasEnded() {
-        return ended;
+        return authority == Authority.ENDED;
     }
 
     @Override
     public boolean isServing() {
-        return confirmed && !ended;
+        return authority == Authority.CONFIRMED;
     }
 
     @Override
     public boolean isEpochCommitted() {
-        return epochCommitted;
+        return phase == Phase.COMMITTED;
     }
 
     @Override
@@ -121,7 +135,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public boolean isLogStartCommitted() {
-        return epochCommitted || !config.mayHaveExpiredRecords() || log.getLogStartOffset() <= minLogStartOffset;
+        return isEpochCommitted() || !config.mayHaveExpiredRecords() || log.getLogStartOffset() <= minLogStartOffset;
     }
 
     @Override
@@ -134,7 +148,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public boolean canCommit() {
-        return isServing() && epochCommitted && hasEnoughReplicas() && hasDiskSpace() && isr.canAcknowledge();
+        return isServing() && isEpochCommitted() && hasEnoughReplicas() && hasDiskSpace() && isr.canAcknowledge();
     }
 
     @Override
@@ -204,19 +218,20 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public void confirmLeadership(Consumer<Boolean> callback) {
-        new LeadershipConfirmation(leaderSet, this, callback).start(started ? isr.listRequiredFollowers() : List.of());
+        new LeadershipConfirmation(leaderSet, this, callback)
+                .start(isStarted() ? isr.listRequiredFollowers() : List.of());
     }
 
     @Override
     public void findDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {
-        if (!started || !isServing()) {
+        if (!isStarted() || !isServing()) {
             callback.accept(null);
         } else if (consumerEpoch > epoch) {
             // Unless this leader is stale, no record has that epoch: the position is from another log, and waiting
             // cannot help.
             confirmLeadership(isCurrent -> callback.accept(
                     isCurrent && isLogStartCommitted() ? new LogPosition(epoch, getEarliestOffset()) : null));
-        } else if (epochCommitted) {
+        } else if (isEpochCommitted()) {
             lookUpDivergence(consumerEpoch, callback);
         } else {
             // R10: until the epoch's start is committed, a later leader can commit more of an earlier epoch.
@@ -243,21 +258,21 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public void requestNextEpoch() {
-        if (epochCommitted && !ended) {
+        if (isEpochCommitted() && !hasEnded()) {
             electionRequests.requestNextEpoch();
         }
     }
 
     @Override
     public void reportUnreadableLog() {
-        if (!ended) {
+        if (!hasEnded()) {
             electionRequests.reportUnreadableLog();
         }
     }
 
     @Override
     public void advanceLogStart(long offset) {
-        if (!ended && offset > log.getLogStartOffset()) {
+        if (!hasEnded() && offset > log.getLogStartOffset()) {
             log.advanceLogStart(offset);
             logStartBarrier = log.getHighWatermark();
             isr.announceBounds();
@@ -267,7 +282,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public void handleMetadata(Topic topic, PartitionState state) {
-        if (ended) {
+        if (hasEnded()) {
             return;
         }
         config = topic.config();
@@ -295,10 +310,10 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         }
         removeDeletedRecords();
         isr.applyState(state);
-        if (!started && state.isEpochStarted()) {
+        if (!isStarted() && state.isEpochStarted()) {
             startEpoch(Objects.requireNonNull(state.lastStart()));
         }
-        if (started) {
+        if (isStarted()) {
             leaderSet.getCompaction().reviewLeader(this, state);
         }
         reviewTimeouts();
@@ -307,8 +322,8 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public void close(int knownEpoch) {
-        if (!ended) {
-            ended = true;
+        if (!hasEnded()) {
+            authority = Authority.ENDED;
             log.setDurabilityListener(null);
             leaderSet.removeLeader(this);
             isr.close();
@@ -317,12 +332,12 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     }
 
     boolean isStarted() {
-        return started;
+        return phase != Phase.STARTING;
     }
 
     /** R4. */
     public boolean hasEnoughReplicas() {
-        return !started || isr.countHealthyMembers() >= minInSyncCount;
+        return !isStarted() || isr.countHealthyMembers() >= minInSyncCount;
     }
 
     /** Returns whether writes resume only once a follower has caught up, so that its backlog may delay other partitions. */
@@ -359,7 +374,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     }
 
     public boolean isUnderReplicated() {
-        return started && isr.isUnderReplicated();
+        return isStarted() && isr.isUnderReplicated();
     }
 
     /**
@@ -391,7 +406,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     /** Returns whether a valid batch would be appended now, without a wait. */
     boolean isAcceptingAppends() {
-        return isServing() && started && !isBacklogged() && hasEnoughReplicas() && hasDiskSpace();
+        return isServing() && isStarted() && !isBacklogged() && hasEnoughReplicas() && hasDiskSpace();
     }
 
     /** Precedes each append, since an earlier leader can have replicated only a part of the gap. */
@@ -469,10 +484,9 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     /** R10: ends the leadership when a follower knows a later epoch. */
     void handleFollowerEpoch(int knownEpoch) {
-        if (knownEpoch > epoch && !fenced) {
-            fenced = true;
+        if (knownEpoch > epoch) {
             context.getLoop().scheduleMs(FENCING_DELAY_MS, () -> {
-                if (!ended) {
+                if (!hasEnded()) {
                     context.metrics().fencedLeaders.increment();
                     close(knownEpoch);
                     leaderSet.recordFencing();
@@ -494,12 +508,12 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     void handleTick(long nowMs) {
         Prefetch.loadObjects(appendWorkingSet);
         // The controller does not fail a broker whose WAL has no space, and its producers may send only retries.
-        if (!ended
+        if (!hasEnded()
                 && context.store().isDiskFull()
                 && context.store().getWalStallMs() >= context.settings().stallTimeoutMs() / 2) {
             reportFullDisk();
         }
-        if (!ended && epochCommitted && isr.isSteady(nowMs) && hasEnoughReplicas()) {
+        if (!hasEnded() && isEpochCommitted() && isr.isSteady(nowMs) && hasEnoughReplicas()) {
             reviewRequests();
         } else {
             reviewTimeouts();
@@ -508,10 +522,10 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     /** Checks every timeout, and proposes whatever change is due. */
     void reviewTimeouts() {
-        if (ended) {
+        if (hasEnded()) {
             return;
         }
-        if (started) {
+        if (isStarted()) {
             isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded(), leaderSet.getRemovalLog());
             isr.reviewCutLinks(leaderSet::hasSession);
             advanceHighWatermark();
@@ -524,7 +538,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     private void reviewRequests() {
         reviewConfirmation();
         appends.failOverdue();
-        setWatched(!(epochCommitted && confirmed && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
+        setWatched(!(isEpochCommitted() && isServing() && appends.isEmpty() && isr.isSettled() && hasEnoughReplicas()));
     }
 
     private void lookUpDivergence(int consumerEpoch, Consumer<@Nullable LogPosition> callback) {
@@ -563,7 +577,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
                 start,
                 log.getEndPosition());
         log.startEpoch(epoch);
-        started = true;
+        phase = Phase.STARTED;
         context.metrics().epochStarts.increment();
         isr.announceAppend(0, context.clock().getActiveMs());
         leaderSet.handleEpochStart(this);
@@ -584,7 +598,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     }
 
     private void advanceHighWatermark() {
-        if (ended) {
+        if (hasEnded()) {
             return;
         }
         // The local write usually completes before the followers', and then need not visit the partition.
@@ -593,11 +607,11 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
             log.setDurabilityListener(awaitingLocalDisk ? durabilityListener : null);
         }
         long commitOffset = isr.computeCommitOffset();
-        if (commitOffset < 0 || (epochCommitted && commitOffset <= log.getHighWatermark())) {
+        if (commitOffset < 0 || (isEpochCommitted() && commitOffset <= log.getHighWatermark())) {
             return;
         }
-        if (!epochCommitted) {
-            epochCommitted = true;
+        if (!isEpochCommitted()) {
+            phase = Phase.COMMITTED;
             leaderSet.handleEpochCommit();
         }
         log.advanceHighWatermark(commitOffset);
@@ -616,9 +630,13 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     /** R10: a leader serves while the controller or its whole ISR confirms it. */
     private void reviewConfirmation() {
-        boolean wasConfirmed = confirmed;
-        confirmed = context.isConfirmedByController() || (started && isr.isInContact());
-        if (wasConfirmed && !confirmed) {
+        if (hasEnded()) {
+            return;
+        }
+        if (context.isConfirmedByController() || (isStarted() && isr.isInContact())) {
+            authority = Authority.CONFIRMED;
+        } else if (isServing()) {
+            authority = Authority.UNCONFIRMED;
             interruptRequests();
         }
     }
@@ -629,7 +647,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     }
 
     private void setWatched(boolean newWatched) {
-        if (watched != newWatched && !ended) {
+        if (watched != newWatched && !hasEnded()) {
             watched = newWatched;
             leaderSet.setWatched(this, newWatched);
         }

@@ -233,7 +233,7 @@ public final class LeaderSession {
             close();
             return;
         }
-        responseDue |= context.clock().isHeartbeatDue(lastSendMs);
+        responseDue |= context.heartbeats().isHeartbeatDue(lastSendMs);
         joinGate.recordTick(nowMs, getUnacknowledgedMs(nowMs), scheduler.isCatchingUp());
         scheduler.handleTick();
         sendResponse();

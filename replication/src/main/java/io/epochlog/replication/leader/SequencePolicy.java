@@ -6,7 +6,7 @@ import io.epochlog.replication.api.AppendResult.Status;
 import io.epochlog.replication.append.RetryMemory;
 import io.epochlog.replication.append.RetryState;
 import io.epochlog.replication.append.WaitingBatch;
-import io.epochlog.replication.clock.ActiveClock;
+import io.epochlog.runtime.ActiveClock;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.SequenceCheck;

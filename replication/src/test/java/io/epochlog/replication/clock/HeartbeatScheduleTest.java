@@ -3,20 +3,22 @@ package io.epochlog.replication.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.replication.api.ReplicationSettings;
+import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ActiveClockTest {
+class HeartbeatScheduleTest {
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.getNode(1).start().loop();
-    private final ActiveClock clock = new ActiveClock(loop);
+    private final ActiveClock clock = new ActiveClock(loop, ReplicationSettings.TICK_INTERVAL_MS);
+    private final HeartbeatSchedule schedule = new HeartbeatSchedule(loop, clock);
 
     @Test
     void sessionsShareTheirHeartbeatTick() {
-        loop.repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, clock::handleTick);
+        loop.repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, this::handleTick);
         List<Long> firstTimesMs = startSession();
         simulation.runForMs(1_130);
         List<Long> secondTimesMs = startSession();
@@ -27,7 +29,7 @@ class ActiveClockTest {
 
     @Test
     void heartbeatsContinueAcrossWallClockJumps() {
-        loop.repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, clock::handleTick);
+        loop.repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, this::handleTick);
         List<Long> timesMs = startSession();
         for (long jumpMs : List.of(-3_600_000L, -250L, 250L, 3_600_000L)) {
             simulation.runForMs(1_000);
@@ -40,11 +42,16 @@ class ActiveClockTest {
         assertThat(timesMs).hasSizeGreaterThan(14);
     }
 
+    private void handleTick() {
+        clock.recordTick();
+        schedule.handleTick();
+    }
+
     /** Returns the times of the session's start and of its heartbeats. */
     private List<Long> startSession() {
         List<Long> timesMs = new ArrayList<>(List.of(clock.getActiveMs()));
         loop.repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
-            if (clock.isHeartbeatDue(timesMs.getLast())) {
+            if (schedule.isHeartbeatDue(timesMs.getLast())) {
                 timesMs.add(clock.getActiveMs());
             }
         });
