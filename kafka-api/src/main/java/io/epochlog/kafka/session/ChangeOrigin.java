@@ -4,11 +4,11 @@ import io.epochlog.metadata.control.RequestOrigin;
 
 /** A connection's part of each {@link RequestOrigin}. Confined to the state thread. */
 final class ChangeOrigin {
-    private final Session session;
+    private final ClientState session;
     private long imageIndex;
     private long connectionId;
 
-    ChangeOrigin(Session session, long imageIndex) {
+    ChangeOrigin(ClientState session, long imageIndex) {
         this.session = session;
         this.imageIndex = imageIndex;
     }

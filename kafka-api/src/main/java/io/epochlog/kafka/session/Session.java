@@ -1,19 +1,12 @@
 package io.epochlog.kafka.session;
 
-import io.epochlog.kafka.client.ClientProfile;
-import io.epochlog.kafka.client.ConsumerState;
-import io.epochlog.kafka.client.MetadataRequestState;
 import io.epochlog.kafka.codec.RequestHeaderReader;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.connection.ClientConnection;
-import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.connection.ResponseFrame;
-import io.epochlog.kafka.operator.ClientName;
-import io.epochlog.kafka.operator.ClientUsage;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -24,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The requests of one connection. They start in order of arrival, as their {@link StartMode} allows, and are answered in
  * that order, through the {@link ResponseQueue}. Only {@link #decodeRequest} runs on the network thread; all mutable state belongs to the state thread.
  */
-public final class Session implements ClientSession {
+public final class Session extends ClientState {
     /** With this many bytes unsent, no further request starts. */
     private static final int MAX_UNSENT_BYTES = 512 * 1024;
 
@@ -42,18 +35,7 @@ public final class Session implements ClientSession {
     /** Clients wait for each response until they have authenticated. */
     private static final int MAX_UNAUTHENTICATED_REQUESTS = 2;
 
-    /** Below this delay, no client has given up on its request. */
-    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
-
-    private final BrokerContext context;
-    private final SessionRegistry registry;
     private final FrameDecoder decoder;
-    private final ClientConnection connection;
-    private final Authentication authentication;
-    private final ChangeOrigin changeOrigin;
-    private final long openNanos;
-    private final ConsumerState consumerState = new ConsumerState();
-    private final MetadataRequestState metadataRequestState = new MetadataRequestState();
 
     private final AcknowledgementTimer acknowledgementTimer;
     private final DiskReadQueue diskReads;
@@ -73,15 +55,8 @@ public final class Session implements ClientSession {
     /** The reservation of the next request, if that is large. */
     private @Nullable LargeRequestAdmission admission;
 
-    private @Nullable String clientId;
     /** Exists only once the cluster has a quota. */
     private @Nullable SessionThrottle throttle;
-
-    /** Since the last {@link #takeUsage}. They are fields of the session because an object would cost each request a cache miss. */
-    private long requestCount;
-
-    private long requestBytes;
-    private long responseBytes;
 
     /** Exists from the first request that it measures. */
     private @Nullable FloodThrottle floodThrottle;
@@ -90,18 +65,10 @@ public final class Session implements ClientSession {
     private boolean light = true;
 
     private boolean floodPaused;
-    private long connectionId;
-    private ClientProfile profile = ClientProfile.UNKNOWN;
     private long unansweredBytes;
     private long unsentBytes;
     private long unsentSharedBytes;
     private long previousResponseBytes;
-
-    /** When the last answered request started, or when the connection was accepted. */
-    private long lastAnsweredRequestMs;
-
-    /** The start of the last answered request that followed an idle period. */
-    private long lastIdleEndMs = Long.MIN_VALUE / 2;
 
     /** Completed exchanges whose responses must not wait for others. */
     private int urgentResponseCount;
@@ -130,18 +97,8 @@ public final class Session implements ClientSession {
     }
 
     public Session(BrokerContext context, SessionRegistry registry, FrameDecoder decoder, ClientConnection connection) {
-        this.context = context;
-        openNanos = context.getLoop().getMonotonicNanos();
-        this.registry = registry;
+        super(context, registry, connection);
         this.decoder = decoder;
-        this.connection = connection;
-        lastAnsweredRequestMs = context.getLoop().getMonotonicMs();
-        authentication = new Authentication(
-                connection,
-                Objects.requireNonNullElseGet(
-                        connection.findListener(),
-                        () -> ClientListener.createDefault(context.settings().security())));
-        changeOrigin = new ChangeOrigin(this, context.controller().getImageIndexForNewConnection());
         diskReads = new DiskReadQueue(context.budget().diskReads());
         groupClient = new SessionGroupClient(this, context.getLoop());
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
@@ -168,14 +125,14 @@ public final class Session implements ClientSession {
         return registered
                 && !closed
                 && waitingExchange == null
-                && registry.isAcceptingRequests(clientId)
+                && registry.isAcceptingRequests(getClientId())
                 && decoder.tryHandleInPlace(this, frame);
     }
 
     @Override
     public int prefetchState() {
         if (!producer) {
-            return (int) unsentBytes + consumerState.prefetchState();
+            return (int) unsentBytes + getConsumerState().prefetchState();
         }
         return (int) unsentBytes
                 + (oldestExchange == null || newestExchange == null
@@ -183,11 +140,6 @@ public final class Session implements ClientSession {
                         : oldestExchange.getSizeBytes()
                                 + newestExchange.getSizeBytes()
                                 + acknowledgementTimer.prefetchState());
-    }
-
-    @Override
-    public boolean isAuthenticated() {
-        return !context.settings().security().authenticationRequired() || authentication.hasPrincipal();
     }
 
     @Override
@@ -240,44 +192,6 @@ public final class Session implements ClientSession {
         }
     }
 
-    public InetAddress getClientAddress() {
-        return connection.getClientAddress();
-    }
-
-    ChangeOrigin getChangeOrigin() {
-        return changeOrigin;
-    }
-
-    public Authentication getAuthentication() {
-        return authentication;
-    }
-
-    /** Returns the client ID of the first request. Requests that are handled in place skip theirs. */
-    public @Nullable String getClientId() {
-        return clientId;
-    }
-
-    ClientName getClientName() {
-        return ClientName.createFrom(authentication.findPrincipal(), clientId);
-    }
-
-    /** Returns the traffic since the last call, or null if there was none. */
-    @Nullable
-    ClientUsage takeUsage() {
-        ClientUsage usage = requestCount == 0
-                ? null
-                : new ClientUsage(
-                        getClientName(),
-                        getClientAddress().getHostAddress(),
-                        requestCount,
-                        requestBytes,
-                        responseBytes);
-        requestCount = 0;
-        requestBytes = 0;
-        responseBytes = 0;
-        return usage;
-    }
-
     /** Returns how much of {@code requestedBytes} the client's quota allows in the next Fetch response. */
     public int limitToFetchQuota(int requestedBytes) {
         return throttle == null ? requestedBytes : throttle.limitFetchBytes(requestedBytes);
@@ -287,61 +201,16 @@ public final class Session implements ClientSession {
         return unansweredBytes;
     }
 
-    /** Returns whether {@code exchange} ended an idle period, or may have been delayed together with the request that did. */
-    boolean mayHaveTimedOut(Exchange exchange) {
-        return followsIdlePeriod(exchange) || exchange.getStartMs() - lastIdleEndMs < MIN_CLIENT_TIMEOUT_MS;
-    }
-
-    private boolean followsIdlePeriod(Exchange exchange) {
-        return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
-    }
-
     public DiskReadQueue getDiskReads() {
         return diskReads;
-    }
-
-    public MetadataRequestState getMetadataRequestState() {
-        return metadataRequestState;
     }
 
     public SessionGroupClient getGroupClient() {
         return groupClient;
     }
 
-    public ConsumerState getConsumerState() {
-        return consumerState;
-    }
-
-    public ClientProfile getProfile() {
-        return profile;
-    }
-
-    public void setClientSoftware(String name, String version) {
-        profile = profile.withSoftware(name, version, clientId);
-    }
-
     public boolean isClosed() {
         return closed;
-    }
-
-    /** Returns a number that no other connection of this broker has. */
-    public long getConnectionId() {
-        if (connectionId == 0) {
-            renewConnectionId();
-        }
-        return connectionId;
-    }
-
-    public ClientListener getListener() {
-        return authentication.getListener();
-    }
-
-    public long getOpenNanos() {
-        return openNanos;
-    }
-
-    public void renewConnectionId() {
-        connectionId = registry.allocateConnectionId();
     }
 
     /** Counts a Produce request that starts (positive) or ends, and subjects the connection to the limit on all of them. */
@@ -351,10 +220,6 @@ public final class Session implements ClientSession {
             registry.addProducer(this);
         }
         registry.addProduceBytes(deltaBytes);
-    }
-
-    public BrokerContext getContext() {
-        return context;
     }
 
     /** Starts no further request until {@link #resumeRequests}. */
@@ -409,8 +274,7 @@ public final class Session implements ClientSession {
         }
         if (!registered) {
             registered = true;
-            clientId = exchange.getClientId();
-            profile = ClientProfile.resolveProfile(profile.getSoftware(), clientId);
+            setClientId(exchange.getClientId());
             registry.addSession(this);
         }
         if (oldestExchange == null) {
@@ -477,7 +341,7 @@ public final class Session implements ClientSession {
         for (Exchange exchange = oldestExchange; exchange != null; exchange = exchange.getNext()) {
             sum += exchange.prefetchState();
         }
-        return producer ? sum : sum + consumerState.prefetchState();
+        return producer ? sum : sum + getConsumerState().prefetchState();
     }
 
     /** Called when the connection is dequeued. Returns an upper bound of the bytes sent. */
@@ -564,7 +428,7 @@ public final class Session implements ClientSession {
 
     private void chargeLoad(Exchange exchange, long costBytes) {
         // After elections librdkafka queues many lookups, and a pause would hold its Fetch behind them.
-        if (costBytes == 0 || (!exchange.isProduce() && consumerState.getFetchState() != null)) {
+        if (costBytes == 0 || (!exchange.isProduce() && getConsumerState().getFetchState() != null)) {
             return;
         }
         if (floodThrottle == null) {
@@ -635,14 +499,10 @@ public final class Session implements ClientSession {
             unansweredCount--;
             startedCount--;
             addUnansweredBytes(-exchange.getSizeBytes());
-            if (followsIdlePeriod(exchange)) {
-                lastIdleEndMs = exchange.getStartMs();
-            }
-            lastAnsweredRequestMs = exchange.getStartMs();
+            recordAnswer(exchange);
             urgentResponseCount -= exchange.isDelayable() ? 0 : 1;
             ResponseFrame response = exchange.takeResponse();
-            requestCount++;
-            requestBytes += exchange.getFrameBytes();
+
             if (throttle != null) {
                 response = throttle.chargeExchange(exchange, response);
             }
@@ -652,7 +512,7 @@ public final class Session implements ClientSession {
             }
             registry.recycleExchange(exchange);
         }
-        responseBytes += sentBytes;
+        addResponseBytes(sentBytes);
         connection.flushResponses();
         return sentBytes;
     }
@@ -693,7 +553,7 @@ public final class Session implements ClientSession {
         unansweredCount = 0;
         startedCount = 0;
         diskReads.handleClose();
-        consumerState.handleClose();
+        getConsumerState().handleClose();
         suspendLargeRequest();
     }
 }

@@ -1,0 +1,168 @@
+package io.epochlog.kafka.session;
+
+import io.epochlog.kafka.client.ClientProfile;
+import io.epochlog.kafka.client.ConsumerState;
+import io.epochlog.kafka.client.MetadataRequestState;
+import io.epochlog.kafka.connection.ClientConnection;
+import io.epochlog.kafka.connection.ClientListener;
+import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.operator.ClientName;
+import io.epochlog.kafka.operator.ClientUsage;
+import java.net.InetAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection's earlier requests have shown about its client. {@link Session} adds the requests in progress; the two are one
+ * object, because a second one would cost each request a cache miss. Confined to the state thread.
+ */
+public abstract class ClientState implements ClientSession {
+    /** Below this delay, no client has given up on its request. */
+    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
+
+    final BrokerContext context;
+    final SessionRegistry registry;
+    final ClientConnection connection;
+    private final Authentication authentication;
+    private final ChangeOrigin changeOrigin;
+    private final long openNanos;
+    private final ConsumerState consumerState = new ConsumerState();
+    private final MetadataRequestState metadataRequestState = new MetadataRequestState();
+    private @Nullable String clientId;
+    private long connectionId;
+    private ClientProfile profile = ClientProfile.UNKNOWN;
+    /** When the last answered request started, or when the connection was accepted. */
+    private long lastAnsweredRequestMs;
+    /** The start of the last answered request that followed an idle period. */
+    private long lastIdleEndMs = Long.MIN_VALUE / 2;
+    /** Since the last {@link #takeUsage}. */
+    private long requestCount;
+
+    private long requestBytes;
+    private long responseBytes;
+
+    ClientState(BrokerContext context, SessionRegistry registry, ClientConnection connection) {
+        this.context = context;
+        this.registry = registry;
+        openNanos = context.getLoop().getMonotonicNanos();
+        this.connection = connection;
+        lastAnsweredRequestMs = context.getLoop().getMonotonicMs();
+        authentication = new Authentication(
+                connection,
+                Objects.requireNonNullElseGet(
+                        connection.findListener(),
+                        () -> ClientListener.createDefault(context.settings().security())));
+        changeOrigin = new ChangeOrigin(this, context.controller().getImageIndexForNewConnection());
+    }
+
+    public BrokerContext getContext() {
+        return context;
+    }
+
+    public InetAddress getClientAddress() {
+        return connection.getClientAddress();
+    }
+
+    public ClientListener getListener() {
+        return authentication.getListener();
+    }
+
+    public long getOpenNanos() {
+        return openNanos;
+    }
+
+    public Authentication getAuthentication() {
+        return authentication;
+    }
+
+    @Override
+    public boolean isAuthenticated() {
+        return !context.settings().security().authenticationRequired() || authentication.hasPrincipal();
+    }
+
+    /** Returns the client ID of the first request. Requests that are handled in place skip theirs. */
+    public @Nullable String getClientId() {
+        return clientId;
+    }
+
+    ClientName getClientName() {
+        return ClientName.createFrom(authentication.findPrincipal(), clientId);
+    }
+
+    public ClientProfile getProfile() {
+        return profile;
+    }
+
+    public void setClientSoftware(String name, String version) {
+        profile = profile.withSoftware(name, version, clientId);
+    }
+
+    /** Returns a number that no other connection of this broker has. */
+    public long getConnectionId() {
+        if (connectionId == 0) {
+            renewConnectionId();
+        }
+        return connectionId;
+    }
+
+    public void renewConnectionId() {
+        connectionId = registry.allocateConnectionId();
+    }
+
+    ChangeOrigin getChangeOrigin() {
+        return changeOrigin;
+    }
+
+    public MetadataRequestState getMetadataRequestState() {
+        return metadataRequestState;
+    }
+
+    public ConsumerState getConsumerState() {
+        return consumerState;
+    }
+
+    /** Returns the traffic since the last call, or null if there was none. */
+    @Nullable
+    ClientUsage takeUsage() {
+        ClientUsage usage = requestCount == 0
+                ? null
+                : new ClientUsage(
+                        getClientName(),
+                        getClientAddress().getHostAddress(),
+                        requestCount,
+                        requestBytes,
+                        responseBytes);
+        requestCount = 0;
+        requestBytes = 0;
+        responseBytes = 0;
+        return usage;
+    }
+
+    /** Returns whether {@code exchange} ended an idle period, or may have been delayed together with the request that did. */
+    boolean mayHaveTimedOut(Exchange exchange) {
+        return followsIdlePeriod(exchange) || exchange.getStartMs() - lastIdleEndMs < MIN_CLIENT_TIMEOUT_MS;
+    }
+
+    private boolean followsIdlePeriod(Exchange exchange) {
+        return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
+    }
+
+    void setClientId(@Nullable String id) {
+        clientId = id;
+        profile = ClientProfile.resolveProfile(profile.getSoftware(), id);
+    }
+
+    /** Call for each request, in the order of the responses. */
+    void recordAnswer(Exchange exchange) {
+        if (followsIdlePeriod(exchange)) {
+            lastIdleEndMs = exchange.getStartMs();
+        }
+        lastAnsweredRequestMs = exchange.getStartMs();
+        requestCount++;
+        requestBytes += exchange.getFrameBytes();
+    }
+
+    void addResponseBytes(long sizeBytes) {
+        responseBytes += sizeBytes;
+    }
+}
