@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * One thread with a clock and timers. The server backs it with a real thread and the simulator with its event queue.
  *
- * <p>Only {@link #execute} and the clock methods may be called from another thread. Tasks run in submission order and
+ * <p>Only {@link #execute}, {@link #endPollInterval} and the clock methods may be called from another thread. Tasks run in submission order and
  * never inside the call that submits them. An exception that escapes a task stops the process.
  */
 public interface EventLoop extends Executor {
@@ -23,6 +23,14 @@ public interface EventLoop extends Executor {
     default void executeAtLowPriority(Runnable task) {
         execute(task);
     }
+
+    /** Runs {@code task} at the end of the current phase, which consists of the current task at least. Call on this loop. */
+    default void executeAtFlush(Runnable task) {
+        execute(task);
+    }
+
+    /** Wakes a loop that sleeps between two polls, because another thread waits for it. */
+    default void endPollInterval() {}
 
     /**
      * Returns a monotonic time from the current phase of the loop, which costs less than {@link #getMonotonicNanos}. It is

@@ -2,7 +2,6 @@ package io.epochlog.groups.partition;
 
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.common.GroupMetrics;
-import io.epochlog.groups.common.Mailbox;
 import io.epochlog.groups.common.MemberMemory;
 import io.epochlog.groups.common.RegexMatcher;
 import io.epochlog.groups.common.SessionClock;
@@ -19,6 +18,7 @@ import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.retention.RetentionRequest;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Mailbox;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.LinkedHashSet;
@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +74,12 @@ public final class GroupThread implements GroupContext {
         this.settings = settings;
         this.metrics = metrics;
         this.controller = controller;
-        this.inbox = new Mailbox(runtime.loop(), loop, runtime.batchingDelay(), settings.handOffIntervalMs());
-        this.outbox = new Mailbox(loop, runtime.loop(), runtime.batchingDelay(), settings.handOffIntervalMs());
+        // The interval follows that of commits, so a quiet broker adds no wait.
+        LongSupplier intervalNanos = () -> Math.min(
+                runtime.batchingDelay().getCommitIntervalNanos(),
+                TimeUnit.MILLISECONDS.toNanos(settings.handOffIntervalMs()));
+        this.inbox = Mailbox.createPaced(runtime.loop(), loop, intervalNanos);
+        this.outbox = Mailbox.createPaced(loop, runtime.loop(), intervalNanos);
         this.memberMemory = new MemberMemory(settings.maxMemberBytes());
         this.regexMatcher = new RegexMatcher(loop);
         this.sessionClock = new SessionClock(loop);

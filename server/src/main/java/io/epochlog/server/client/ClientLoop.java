@@ -1,5 +1,6 @@
 package io.epochlog.server.client;
 
+import io.epochlog.runtime.Mailbox;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.IoLoop;
@@ -24,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  * where noted. Enforces the timeouts and this loop's share of the limit on buffered bytes.
  */
 final class ClientLoop {
+    /** About 5 ms of the target's work, so that one loop can go on while the other waits for a core. */
+    static final int MAX_COST_IN_FLIGHT = 768;
+
     private static final int MAX_IN_PLACE_BYTES = 64 * 1024;
     private static final long MAX_SWEEP_INTERVAL_MS = 1000;
 
-    /** The extra {@link HandOff} cost of a request that is not handled in place, such as Metadata. */
+    /** The extra {@link Mailbox} cost of a request that is not handled in place, such as Metadata. */
     private static final int DECODED_REQUEST_COST = 3;
 
     /** Longer than the round trip to any live client. */
@@ -38,8 +42,8 @@ final class ClientLoop {
     private final long maxBufferedBytes;
     private final ThrottledLog log;
     private final Metrics.Counter rejections;
-    private final @Nullable HandOff toStateLoop;
-    private final @Nullable HandOff fromStateLoop;
+    private final @Nullable Mailbox toStateLoop;
+    private final @Nullable Mailbox fromStateLoop;
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final ResponseSender responseSender;
     private final ReadySockets readySockets;
@@ -70,8 +74,8 @@ final class ClientLoop {
         maxBufferedBytes = Math.max(limits.maxBufferedBytes() / loopCount, 2L * limits.maxRequestBytes());
         readySockets = new ReadySockets(loop);
         boolean shared = loop.equals(stateLoop);
-        toStateLoop = shared ? null : new HandOff(loop, stateLoop);
-        fromStateLoop = shared ? null : new HandOff(stateLoop, loop);
+        toStateLoop = shared ? null : new Mailbox(loop, stateLoop, MAX_COST_IN_FLIGHT);
+        fromStateLoop = shared ? null : new Mailbox(stateLoop, loop, MAX_COST_IN_FLIGHT);
         responseSender = new ResponseSender(stateLoop, fromStateLoop);
         requestForwarder = toStateLoop == null ? null : new RequestForwarder(toStateLoop);
         long sweepIntervalMs = Math.min(MAX_SWEEP_INTERVAL_MS, limits.transferTimeoutMs());
@@ -138,7 +142,7 @@ final class ClientLoop {
         if (toStateLoop == null) {
             loop.runGuarded(task);
         } else {
-            toStateLoop.submitTask(task);
+            toStateLoop.execute(task);
         }
     }
 
@@ -146,7 +150,7 @@ final class ClientLoop {
     void runRequestOnStateLoop(Runnable task, int sizeBytes) {
         runOnStateLoop(task);
         if (toStateLoop != null) {
-            toStateLoop.addCost(DECODED_REQUEST_COST + sizeBytes / HandOff.BYTES_PER_COST_UNIT);
+            toStateLoop.addCost(DECODED_REQUEST_COST + sizeBytes / Mailbox.BYTES_PER_COST_UNIT);
         }
     }
 
@@ -155,7 +159,7 @@ final class ClientLoop {
         if (fromStateLoop == null) {
             task.run();
         } else {
-            fromStateLoop.submitTask(task);
+            fromStateLoop.execute(task);
         }
     }
 

@@ -2,6 +2,7 @@ package io.epochlog.server.client;
 
 import io.epochlog.kafka.codec.RequestClassifier;
 import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.runtime.Mailbox;
 import java.nio.ByteBuffer;
 
 /**
@@ -16,9 +17,9 @@ final class RequestForwarder {
     private final RequestRing<ClientSession> ring =
             new RequestRing<>(RING_BYTES, ClientSession::prefetchState, RequestForwarder::handleRequest);
     private final Runnable handleTask = ring::handleNextRequest;
-    private final HandOff toStateLoop;
+    private final Mailbox toStateLoop;
 
-    RequestForwarder(HandOff toStateLoop) {
+    RequestForwarder(Mailbox toStateLoop) {
         this.toStateLoop = toStateLoop;
     }
 
@@ -27,7 +28,7 @@ final class RequestForwarder {
         if (!classifier.isCheapToDecode(request) || !ring.tryAddRequest(session, request)) {
             return false;
         }
-        toStateLoop.submitTask(handleTask);
+        toStateLoop.execute(handleTask);
         return true;
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A ring buffer that carries undecoded requests from one network thread to the state thread, without allocation. It does
  * not publish them: for each added request, the producer submits one call of {@link #handleNextRequest} to its {@link
- * HandOff}, which also keeps the requests in order with the connection's other tasks.
+ * io.epochlog.runtime.Mailbox}, which also keeps the requests in order with the connection's other tasks.
  *
  * @param <C> the connection of a request
  */

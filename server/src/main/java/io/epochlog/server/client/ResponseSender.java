@@ -1,6 +1,7 @@
 package io.epochlog.server.client;
 
 import io.epochlog.kafka.connection.ResponseFrame;
+import io.epochlog.runtime.Mailbox;
 import io.epochlog.server.loop.IoLoop;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +20,7 @@ final class ResponseSender {
 
     private static final int NETWORK_BATCH_BYTES = 256 * 1024;
 
-    /** The {@link HandOff} cost of a batch without its responses. It bounds the number of buffers in flight. */
+    /** The {@link Mailbox} cost of a batch without its responses. It bounds the number of buffers in flight. */
     private static final int BATCH_COST = 16;
 
     /** A response with records wakes a consumer, which sends its next request at once. A smaller one is an acknowledgement. */
@@ -28,12 +29,12 @@ final class ResponseSender {
     private static final int RECORDS_COST = 4;
 
     private final IoLoop stateLoop;
-    private final @Nullable HandOff toNetworkLoop;
+    private final @Nullable Mailbox toNetworkLoop;
     private final Queue<ResponseBatch> idleBatches = new ConcurrentLinkedQueue<>();
     private @Nullable ResponseBatch openBatch;
 
     /** {@code toNetworkLoop} is null if the state thread carries the sockets. */
-    ResponseSender(IoLoop stateLoop, @Nullable HandOff toNetworkLoop) {
+    ResponseSender(IoLoop stateLoop, @Nullable Mailbox toNetworkLoop) {
         this.stateLoop = stateLoop;
         this.toNetworkLoop = toNetworkLoop;
     }
@@ -48,11 +49,11 @@ final class ResponseSender {
         } else {
             // Later responses need a batch that follows this task.
             openBatch = null;
-            toNetworkLoop.submitTask(() -> socket.writeSharedBlocks(blocks));
+            toNetworkLoop.execute(() -> socket.writeSharedBlocks(blocks));
         }
         if (toNetworkLoop != null) {
             toNetworkLoop.addCost(
-                    (maxSizeBytes < MIN_RECORDS_BYTES ? 1 : RECORDS_COST) + maxSizeBytes / HandOff.BYTES_PER_COST_UNIT);
+                    (maxSizeBytes < MIN_RECORDS_BYTES ? 1 : RECORDS_COST) + maxSizeBytes / Mailbox.BYTES_PER_COST_UNIT);
         }
     }
 
@@ -69,19 +70,19 @@ final class ResponseSender {
         return openBatch;
     }
 
-    /** The hand-off takes effect at the flush, so the batch can be filled until then, and precedes any request to close. */
-    private ResponseBatch submitEmptyBatch(HandOff handOff) {
+    /** The mailbox sends at the flush, so the batch can be filled until then, and precedes any request to close. */
+    private ResponseBatch submitEmptyBatch(Mailbox mailbox) {
         ResponseBatch batch =
                 Objects.requireNonNullElseGet(idleBatches.poll(), () -> new ResponseBatch(NETWORK_BATCH_BYTES));
         stateLoop.executeAtFlush(() -> openBatch = null);
-        handOff.submitTask(() -> {
+        mailbox.execute(() -> {
             batch.prefetchSockets();
             batch.writeResponses();
-            if (idleBatches.size() <= HandOff.MAX_COST_IN_FLIGHT / BATCH_COST) {
+            if (idleBatches.size() <= ClientLoop.MAX_COST_IN_FLIGHT / BATCH_COST) {
                 idleBatches.add(batch);
             }
         });
-        handOff.addCost(BATCH_COST);
+        mailbox.addCost(BATCH_COST);
         return batch;
     }
 }

@@ -104,7 +104,7 @@ public final class IoLoop extends ThreadLoop {
         bulkTransfer = true;
     }
 
-    /** Wakes the loop from its poll interval, because another thread waits for it. Any thread may call this. */
+    @Override
     public void endPollInterval() {
         LockSupport.unpark(thread);
     }
@@ -119,7 +119,7 @@ public final class IoLoop extends ThreadLoop {
         afterPollTasks.add(task);
     }
 
-    /** Runs {@code task} at the end of the current phase. Call on this loop. */
+    @Override
     public void executeAtFlush(Runnable task) {
         nettyLoop.flushTasks.add(task);
     }
