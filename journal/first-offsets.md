@@ -75,6 +75,9 @@ Cost: a consumer of the deleted topic gets no error for successor records that e
 | Mark only groups that have members | **Wrong**, and found by the same tester: a kafka-python consumer whose session expired 0.8 s before the deletion skipped 8 of 8 records. Every group with offsets is marked now |
 | Store the first offsets of an empty group at the creation | Offsets never expire, so an abandoned group would stay and show a lag. OffsetFetch answers from the marker instead, until a join, a commit or OffsetDelete stores them |
 | Remove the marker if the memory limit refuses the first offsets | **Wrong**: the group then started at the end. The marker stays |
+| Drop the oldest markers above 10% of the share | **Wrong**: beyond about 4,000 markers, a group skipped a recreated topic's records |
+| Replace a group's markers by one for all deleted names | Not built: bounded, but the group would also ignore `auto.offset.reset` in topics that it never consumed, and after OffsetDelete |
+| Charge markers to the whole share, and refuse new state | Chosen. Markers from offsets are bounded by the refusal of commits. Those from subscriptions are not, so above 90% a group with more than 8 has no members. A marker is larger than the offsets of one partition (about 350 against 200 bytes), so a mass deletion can exceed the share |
 
 `experiments/deletion-markers` models the chosen rule. It was written after the code; 1,000,000 schedules pass, and four weakened variants fail.
 

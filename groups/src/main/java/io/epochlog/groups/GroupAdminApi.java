@@ -154,7 +154,11 @@ final class GroupAdminApi {
             coordinatorPartition.getTransactions().getPendingOffsets().removeGroup(groupId);
             coordinatorPartition.getOffsets().removeGroupIfEmpty(groupId);
         }
-        if (result.errorCode() == Errors.NONE.code() || result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()) {
+        if (result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()
+                && coordinatorPartition.getDeletionMarkerCount(groupId) > 0) {
+            result.setErrorCode(Errors.NONE.code());
+        }
+        if (result.errorCode() == Errors.NONE.code()) {
             coordinatorPartition.getSuccessorOffsets().handleGroupDeletion(groupId);
         }
         return result;

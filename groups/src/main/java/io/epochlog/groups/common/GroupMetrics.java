@@ -12,7 +12,6 @@ public record GroupMetrics(
         Metrics.Counter unexpectedErrors,
         Metrics.Counter limitRefusals,
         Metrics.Counter resets,
-        Metrics.Counter droppedMarkers,
         Metrics.Histogram loadDuration) {
     public static GroupMetrics createIn(Metrics metrics) {
         return new GroupMetrics(
@@ -29,9 +28,6 @@ public record GroupMetrics(
                         "group_limit_refusals_total", "Requests refused by a memory limit of the coordinator."),
                 metrics.createCounter(
                         "group_resets_total", "Groups whose members were removed after an error or at a memory limit."),
-                metrics.createCounter(
-                        "group_dropped_deletion_markers_total",
-                        "Groups' references to deleted topics that were dropped at a memory limit."),
                 metrics.createHistogram("group_load_seconds", "Time to load an offsets partition."));
     }
 }

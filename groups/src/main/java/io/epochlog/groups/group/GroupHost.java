@@ -13,5 +13,7 @@ public interface GroupHost {
 
     OffsetMemory getOffsetMemory();
 
+    int getDeletionMarkerCount(String groupId);
+
     OffsetsLogWriter getWriter();
 }

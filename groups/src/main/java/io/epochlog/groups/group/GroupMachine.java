@@ -255,6 +255,9 @@ public final class GroupMachine {
         if (findGroup() == null) {
             host.getOffsetMemory().checkGroupCreation(groupId, Errors.GROUP_MAX_SIZE_REACHED);
         }
+        if (isIdle()) {
+            host.getOffsetMemory().checkMarkerLimit(host.getDeletionMarkerCount(groupId));
+        }
         MemberMemory memory = context.getMemberMemory();
         if (!memory.canAdmit(addedBytes, isIdle())) {
             throw context.recordRefusal(

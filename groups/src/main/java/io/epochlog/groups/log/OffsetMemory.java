@@ -23,7 +23,11 @@ public final class OffsetMemory {
     /** Transactional IDs stay until they need to be removed, so they must not be able to displace groups. */
     private static final int REGISTRATION_PERCENT = 30;
 
+    /** Deletion markers that take less than this never cause the refusal of a member. */
     private static final int DELETION_MARKER_PERCENT = 10;
+
+    /** This many markers take about {@link #GROUP_RECORD_BYTES}. */
+    private static final int SMALL_GROUP_MARKER_COUNT = 8;
 
     /** The records of a group without members, with the longest ID and protocol type. */
     private static final int GROUP_RECORD_BYTES = 2_500;
@@ -87,8 +91,29 @@ public final class OffsetMemory {
                 getShareBytes() - getUsedBytes() + tables.registrations().getHeapBytes());
     }
 
-    public long getMaxMarkerBytes() {
-        return getShareBytes() * DELETION_MARKER_PERCENT / 100;
+    /**
+     * R15: a deletion marker can be neither refused nor dropped, and a subscription adds one at each deletion. Returns whether a
+     * group with {@code markerCount} markers must therefore have no members.
+     */
+    public boolean exceedsMarkerLimit(int markerCount) {
+        return markerCount > SMALL_GROUP_MARKER_COUNT
+                && 100 * tables.deletionMarkers().getHeapBytes() > DELETION_MARKER_PERCENT * getShareBytes()
+                && exceedsShare(0, NEW_PARTITION_PERCENT);
+    }
+
+    /** Throws GROUP_MAX_SIZE_REACHED if {@link #exceedsMarkerLimit}. */
+    public void checkMarkerLimit(int markerCount) {
+        if (exceedsMarkerLimit(markerCount)) {
+            checkUsage(
+                    0,
+                    NEW_PARTITION_PERCENT,
+                    Errors.GROUP_MAX_SIZE_REACHED,
+                    "members of a group with references to " + markerCount + " deleted topics");
+        }
+    }
+
+    public boolean refusesNewGroups() {
+        return exceedsShare(GROUP_RECORD_BYTES, NEW_GROUP_PERCENT);
     }
 
     public long getUsedPercent() {

@@ -155,6 +155,10 @@ public final class CoordinatorPartition implements GroupHost {
         Set<String> groupIds = new LinkedHashSet<>(activeGroups.getGroupIds());
         groupIds.addAll(liveRecords.getGroupIds());
         groupIds.addAll(offsets.getGroupIds());
+        if (offsetMemory.refusesNewGroups()) {
+            // Only DeleteGroups releases the markers of an expired group, so an operator needs its ID.
+            groupIds.addAll(successorOffsets.getGroupIds());
+        }
         return groupIds.stream().map(this::summarizeGroup).toList();
     }
 
@@ -213,6 +217,11 @@ public final class CoordinatorPartition implements GroupHost {
     @Override
     public OffsetMemory getOffsetMemory() {
         return offsetMemory;
+    }
+
+    @Override
+    public int getDeletionMarkerCount(String groupId) {
+        return successorOffsets.getMarkerCount(groupId);
     }
 
     @Override

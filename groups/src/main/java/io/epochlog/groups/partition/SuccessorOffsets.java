@@ -1,6 +1,7 @@
 package io.epochlog.groups.partition;
 
 import io.epochlog.groups.log.CoordinatorPartitionTables;
+import io.epochlog.groups.log.OffsetMemory;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.DeletionMarker;
 import io.epochlog.groups.offsets.OffsetChange;
@@ -20,8 +21,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.Topi
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * R12: a group with a subscription or offsets in a topic at its deletion gets the successor's first offsets. Without them, a
@@ -29,9 +28,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The offsets log holds the index of the last deletion whose markers it has, ahead of every later change of a group. A
  * coordinator therefore adds exactly the markers that a failed one did not commit, and no deletion waits for them.
+ *
+ * <p>Only the first offsets or DeleteGroups remove a marker. Markers count towards {@link OffsetMemory}, which refuses new state.
  */
 public final class SuccessorOffsets {
-    private static final Logger LOG = LoggerFactory.getLogger(SuccessorOffsets.class);
     private static final long DELETION_INDEX_KEY = 0;
 
     private final CoordinatorPartition coordinatorPartition;
@@ -53,7 +53,7 @@ public final class SuccessorOffsets {
 
     /** Must precede the removal of deleted topics' offsets, and every operation of a group on the current topics. */
     void reviewTopics() {
-        markRecordedDeletions();
+        Set<String> markedGroupIds = markRecordedDeletions();
         if (coordinatorPartition.getTopics().mayHaveUnrecordedDeletions()) {
             for (String groupId : groups.getGroupIds()) {
                 UnrecordedDeletions.selectDeletedNames(
@@ -77,9 +77,20 @@ public final class SuccessorOffsets {
                 markers.putValue(marker, marker);
             }
         }
-        limitMarkerBytes();
         staleGroupIds.forEach(groupId ->
                 groups.removeMembers(groupId, "their positions may be in a topic that an earlier release recreated"));
+        markedGroupIds.stream()
+                .filter(groupId -> coordinatorPartition.getOffsetMemory().exceedsMarkerLimit(getMarkerCount(groupId)))
+                .forEach(groupId -> groups.removeMembers(
+                        groupId, "references to deleted topics exhaust the share of group.offsets.max.bytes"));
+    }
+
+    Set<String> getGroupIds() {
+        return markedNamesByGroupId.keySet();
+    }
+
+    int getMarkerCount(String groupId) {
+        return markedNamesByGroupId.getOrDefault(groupId, Set.of()).size();
     }
 
     /**
@@ -159,13 +170,17 @@ public final class SuccessorOffsets {
                 .orElse(null);
     }
 
-    /** Offsets count like a subscription: their consumer can be stopped, or have unsubscribed because it saw the deletion first. */
-    private void markRecordedDeletions() {
+    /**
+     * Returns the groups that got a marker. Offsets count like a subscription: their consumer can be stopped, or have unsubscribed
+     * because it saw the deletion first.
+     */
+    private Set<String> markRecordedDeletions() {
         DeletedNames deletedNames = coordinatorPartition.getTopics().getDeletedNames();
         long markedIndex = Objects.requireNonNullElse(deletionIndex.findValue(DELETION_INDEX_KEY), 0L);
         if (deletedNames.lastDeletionIndex() <= markedIndex) {
-            return;
+            return Set.of();
         }
+        Set<String> markedGroupIds = new TreeSet<>();
         deletionIndex.putValue(DELETION_INDEX_KEY, deletedNames.lastDeletionIndex());
         Stream.concat(
                         groups.getGroupIds().stream()
@@ -176,7 +191,11 @@ public final class SuccessorOffsets {
                                 .streamTopics()
                                 .map(topic -> new DeletionMarker(topic.getGroupId(), topic.getTopicName())))
                 .filter(marker -> deletedNames.getDeletionIndex(marker.topicName()) > markedIndex)
-                .forEach(marker -> addMarker(marker.groupId(), marker.topicName()));
+                .forEach(marker -> {
+                    addMarker(marker.groupId(), marker.topicName());
+                    markedGroupIds.add(marker.groupId());
+                });
+        return markedGroupIds;
     }
 
     private Set<String> getSubscribedNames(String groupId) {
@@ -185,22 +204,6 @@ public final class SuccessorOffsets {
             case ConsumerGroup group -> group.subscribedTopicNames().keySet();
             case null, default -> Set.of();
         };
-    }
-
-    /** R15: any number of topics can be deleted and never recreated. */
-    private void limitMarkerBytes() {
-        long maxBytes = coordinatorPartition.getOffsetMemory().getMaxMarkerBytes();
-        while (markers.getHeapBytes() > maxBytes) {
-            DeletionMarker oldest = markers.getValues().iterator().next();
-            removeMarker(oldest);
-            coordinatorPartition.getThread().getMetrics().droppedMarkers().increment();
-            LOG.warn(
-                    "Dropped the deletion marker of group={} in topic={} above maxBytes={}, a share of"
-                            + " group.offsets.max.bytes; auto.offset.reset applies to that group in a recreated topic",
-                    oldest.groupId(),
-                    oldest.topicName(),
-                    maxBytes);
-        }
     }
 
     private boolean hasMarker(String groupId, String topicName) {

@@ -7,12 +7,14 @@ import io.epochlog.groups.CoordinatorFixture;
 import io.epochlog.groups.OffsetClient;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.metadata.setting.TopicConfig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -151,30 +153,68 @@ class DiscardedPositionTest {
         assertThat(client.fetchOffsets(0)).containsExactly(-1L);
     }
 
-    /** R15. */
-    @Test
-    void dropsOldestMarkersAboveTheirShareOfMemory() {
-        CoordinatorFixture smallFixture = startSmallCoordinator();
-        List<String> names =
-                IntStream.range(0, 100).mapToObj(index -> "topic-" + index).toList();
-        names.forEach(name -> smallFixture.createTopic(name, 1));
-        smallFixture.callHeartbeat(
-                CoordinatorFixture.createJoin("billing", "first").setSubscribedTopicNames(names));
-        for (String name : names) {
-            smallFixture.deleteTopicAndRecordName(name, FIRST_OFFSET);
-            smallFixture.listGroups();
+    /** A tenth of the default share holds about 4,000 markers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesFirstOffsetsOfOldestAndNewestOfManyDeletedTopics(boolean coordinatorFails) {
+        List<String> groupIds =
+                IntStream.range(0, 200).mapToObj(index -> "group-" + index).toList();
+        CoordinatorFixture largeFixture = startCoordinator(12_800_000);
+        for (int index = 0; index < 100; index++) {
+            String name = "topic-" + index;
+            Uuid topicId = largeFixture.createTopic(name, 1);
+            groupIds.forEach(groupId -> new OffsetClient(largeFixture, groupId, name, topicId).commitOffset(5, 0));
+            largeFixture.deleteTopicAndRecordName(name, FIRST_OFFSET);
         }
-        for (String name : List.of(names.getFirst(), names.getLast())) {
-            smallFixture.createSuccessor(name, 1, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        if (coordinatorFails) {
+            largeFixture.listGroups();
+            largeFixture.restartBroker();
         }
 
-        assertThat(new OffsetClient(smallFixture, "billing", "", Uuid.ZERO_UUID)
-                        .fetchGroup(9)
-                        .topics())
-                .extracting(topic -> topic.name())
-                .containsExactly(names.getLast());
-        assertThat(smallFixture.getCount("group_dropped_deletion_markers_total"))
-                .isPositive();
+        for (String name : List.of("topic-0", "topic-99")) {
+            largeFixture.createSuccessor(name, 1, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
+            assertThat(groupIds)
+                    .allSatisfy(groupId -> assertThat(fetchFirstOffset(largeFixture, groupId, name))
+                            .isEqualTo(FIRST_OFFSET));
+        }
+    }
+
+    /** R15. */
+    @Test
+    void refusesMembersInsteadOfDroppingMarkersAtMemoryLimit() {
+        CoordinatorFixture smallFixture = startSmallCoordinator();
+        OffsetClient unaffectedClient =
+                new OffsetClient(smallFixture, "audit", "payments", smallFixture.createTopic("payments", 1));
+        unaffectedClient.commitOffset(5, 0);
+        List<String> names = deleteSubscribedTopicsUntilRefusal(smallFixture);
+        smallFixture.restartBroker();
+
+        assertThat(smallFixture.getHeartbeatError(CoordinatorFixture.createJoin("billing", "second")))
+                .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+        assertThat(smallFixture.getHeartbeatError(CoordinatorFixture.createJoin("audit", "first")))
+                .isEqualTo(Errors.NONE);
+        for (String name : names) {
+            smallFixture.createSuccessor(name, 1, FIRST_EPOCH, FIRST_OFFSET, TopicConfig.DEFAULTS);
+            assertThat(fetchFirstOffset(smallFixture, "billing", name)).isEqualTo(FIRST_OFFSET);
+        }
+    }
+
+    @Test
+    void listsAndDeletesExpiredGroupWhoseMarkersExhaustMemory() {
+        CoordinatorFixture smallFixture = startSmallCoordinator();
+        deleteSubscribedTopicsUntilRefusal(smallFixture);
+        smallFixture.simulation.runForMs(1_300_000);
+        ConsumerGroupHeartbeatRequestData join = CoordinatorFixture.createJoin("audit", "first");
+        assertThat(smallFixture.getHeartbeatError(join)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+        assertThat(smallFixture.listGroups())
+                .extracting(group -> group.groupId())
+                .containsExactly("billing");
+
+        DeleteGroupsResponseData response =
+                smallFixture.call(new DeleteGroupsRequestData().setGroupsNames(List.of("billing")), 2);
+
+        assertThat(response.results().find("billing").errorCode()).isEqualTo(Errors.NONE.code());
+        assertThat(smallFixture.getHeartbeatError(join)).isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -191,11 +231,39 @@ class DiscardedPositionTest {
         assertThat(smallClient.fetchOffsets(0, 39_999)).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
     }
 
+    private static List<String> deleteSubscribedTopicsUntilRefusal(CoordinatorFixture smallFixture) {
+        List<String> names = new ArrayList<>();
+        while (true) {
+            String name = "topic-" + names.size();
+            smallFixture.createTopic(name, 1);
+            Errors error = smallFixture.getHeartbeatError(
+                    CoordinatorFixture.createJoin("billing", "first").setSubscribedTopicNames(List.of(name)));
+            if (error != Errors.NONE) {
+                assertThat(error).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+                assertThat(names).hasSizeGreaterThan(500);
+                return names;
+            }
+            smallFixture.deleteTopicAndRecordName(name, FIRST_OFFSET);
+            names.add(name);
+            assertThat(names).hasSizeLessThan(600);
+        }
+    }
+
+    private static long fetchFirstOffset(CoordinatorFixture fixture, String groupId, String topicName) {
+        return new OffsetClient(fixture, groupId, topicName, Uuid.ZERO_UUID)
+                .fetchOffsets(0)
+                .getFirst();
+    }
+
     private static CoordinatorFixture startSmallCoordinator() {
+        return startCoordinator(200_000);
+    }
+
+    private static CoordinatorFixture startCoordinator(long maxBytes) {
         return CoordinatorFixture.startCoordinator(
                 1,
                 new GroupSettings(
-                        1, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 200_000, 200_000));
+                        1, 1_000, 1_800_000, 300, 45_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, maxBytes, maxBytes));
     }
 
     private void reassignRecreatedTopic(Runnable afterRecreation) {
