@@ -57,6 +57,20 @@ The guess that BoringSSL is cheaper per message was wrong: the difference is wit
 BoringSSL was chosen for the moments that matter to a failover: a restarted broker has cold code and all clients connect
 at once.
 
+BoringSSL does not offer P-521, EdDSA or RSASSA-PSS keys for verification, and netty-tcnative 2.0.85 has no call that changes this.
+
+| Option | Verdict |
+|---|---|
+| The JDK for everything | Accepts what Kafka does, and has no trouble with key updates. Rejected: every cluster would pay the handshakes above |
+| The JDK wherever a client certificate is requested | Rejected likewise: the documented set-up requests one |
+| The JDK if the authorities or a listener's own certificate have such a key | Chosen. A client's key is unknown until the provider has been selected, so one such key under other authorities still fails |
+
+A node's own key does not select the provider between nodes. One renewed certificate would otherwise pass its own check, and be refused by all other nodes.
+
+## Reloading
+
+A node hashes its files every 5 s. File events were rejected: Kubernetes swaps a link two levels above the file, and a certificate that is not yet valid needs a retry without an event.
+
 ## Entries per request
 
 A 16 MiB request can list millions of two-byte entries that each take hundreds of bytes of heap. Counting after parsing is

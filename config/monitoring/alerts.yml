@@ -138,7 +138,13 @@ groups:
         expr: (epochlog_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
         labels: {severity: warning}
         annotations:
-          summary: 'A certificate of {{ $labels.instance }} expires in {{ $value | printf "%.0f" }} days. Replace it and restart the node.'
+          summary: 'A certificate of {{ $labels.instance }} expires in {{ $value | printf "%.0f" }} days. Replace its file.'
+      - alert: EpochlogCertificateReloadFailing
+        expr: epochlog_certificate_reload_failing > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} still uses its previous certificates, and would not restart. Its log names the invalid file.'
       - alert: EpochlogSlowFsync
         expr: |-
           histogram_quantile(0.99, sum by (job, instance, le) (rate(epochlog_storage_wal_commit_seconds_bucket[5m]))) > 0.05

@@ -103,8 +103,8 @@ final class NodeAssembly {
             }
         }
         metrics = new PrometheusMetrics(config.getMaxSeriesCount());
-        NodeMetrics.registerMetrics(
-                metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk, security.certificateExpiry());
+        NodeMetrics.registerMetrics(metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk);
+        security.reloader().start(metrics, new WorkerThreads(failureHandler));
         stateLoop = startIoLoop("state");
         network = new TcpPeerNetwork(
                 config.getNodeId(),

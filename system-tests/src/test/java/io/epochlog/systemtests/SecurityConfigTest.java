@@ -140,7 +140,7 @@ class SecurityConfigTest {
 
     @Test
     void reportsCertificateExpiry() {
-        assertThat(loadSecurity().certificateExpiry())
+        assertThat(loadSecurity().reloader().getCertificateExpiry())
                 .isCloseTo(Instant.now().plus(Duration.ofDays(3650)), within(Duration.ofHours(1)));
     }
 

@@ -5,7 +5,6 @@ import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.time.Instant;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +15,7 @@ public final class NodeMetrics {
 
     private NodeMetrics() {}
 
-    public static void registerMetrics(Metrics metrics, int nodeId, String role, Disk disk, Instant certificateExpiry) {
+    public static void registerMetrics(Metrics metrics, int nodeId, String role, Disk disk) {
         metrics.registerGaugeFamily(new GaugeFamily(
                 "node",
                 "Always 1; the labels identify the node.",
@@ -27,12 +26,6 @@ public final class NodeMetrics {
                 "uptime_seconds",
                 "How long this process has run.",
                 () -> ManagementFactory.getRuntimeMXBean().getUptime() / 1_000);
-        metrics.registerGaugeFamily(new GaugeFamily(
-                "certificate_expiry_timestamp_seconds",
-                "When the first certificate that this node presents expires; in the far future without TLS.",
-                List.of(),
-                Runnable::run,
-                sink -> sink.addSample(certificateExpiry.getEpochSecond())));
         registerDiskGauge(
                 metrics, "disk_usable_bytes", "Free space of the data directory's file system.", disk::getUsableBytes);
         registerDiskGauge(metrics, "disk_size_bytes", "Size of the data directory's file system.", disk::getTotalBytes);

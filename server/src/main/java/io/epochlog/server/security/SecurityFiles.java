@@ -6,11 +6,14 @@ import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.config.Setting;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
@@ -20,6 +23,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -79,7 +83,12 @@ record SecurityFiles(NodeConfig config) {
             PrivateKey key = KeyFactory.getInstance(algorithm)
                     .generatePrivate(
                             new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1))));
-            Signature signature = Signature.getInstance(algorithm.equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
+            Signature signature = Signature.getInstance(
+                    switch (algorithm) {
+                        case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
+                        case "EC" -> "SHA256withECDSA";
+                        default -> algorithm;
+                    });
             signature.initSign(key);
             byte[] signatureBytes = signature.sign();
             signature.initVerify(certificate.getPublicKey());
@@ -87,7 +96,7 @@ record SecurityFiles(NodeConfig config) {
                 return key;
             }
         } catch (GeneralSecurityException | IllegalArgumentException _) {
-            throw createError(setting, "holds no RSA or EC key for a certificate with algorithm=" + algorithm);
+            throw createError(setting, "holds no RSA, EC or EdDSA key for a certificate with algorithm=" + algorithm);
         }
         throw createError(
                 setting,
@@ -101,6 +110,19 @@ record SecurityFiles(NodeConfig config) {
             throw createError(setting, "must hold one line of at least " + MIN_PASSWORD_LENGTH + " characters");
         }
         return password;
+    }
+
+    /** Returns a hash of the files of those {@code settings} that are set. */
+    String hashFiles(List<Setting<Optional<Path>>> settings) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            settings.stream()
+                    .filter(setting -> config.getValue(setting).isPresent())
+                    .forEach(setting -> digest.update((readText(setting) + '\0').getBytes(StandardCharsets.UTF_8)));
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     OperatorException createError(Setting<Optional<Path>> setting, String problem) {

@@ -28,12 +28,21 @@ public final class TlsContext {
 
     private static final AttributeKey<List<X509Certificate>> AUTHORITIES = AttributeKey.valueOf("authorities");
 
-    private final SslContext context;
-    private final List<X509Certificate> authorities;
+    private volatile Credentials credentials;
+
+    private record Credentials(SslContext context, List<X509Certificate> authorities) {}
 
     TlsContext(SslContext context, List<X509Certificate> authorities) {
-        this.context = context;
-        this.authorities = authorities;
+        credentials = new Credentials(context, authorities);
+    }
+
+    SslContext getSslContext() {
+        return credentials.context();
+    }
+
+    /** Affects only later channels. They cannot resume earlier sessions, whose keys belong to the replaced context. */
+    void adoptCredentials(TlsContext source) {
+        credentials = source.credentials;
     }
 
     /** Returns the subject of the other side's verified certificate, or null if it has sent none or TLS is off. */
@@ -66,10 +75,11 @@ public final class TlsContext {
      * low-priority tasks of {@code loop}, so that many at once do not lengthen its iterations.
      */
     public void addHandler(Channel channel, IoLoop loop) {
-        SslHandler handler = context.newHandler(channel.alloc(), loop::executeAtLowPriority);
+        Credentials current = credentials;
+        SslHandler handler = current.context().newHandler(channel.alloc(), loop::executeAtLowPriority);
         handler.setHandshakeTimeoutMillis(0);
         handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MS);
-        channel.attr(AUTHORITIES).set(authorities);
+        channel.attr(AUTHORITIES).set(current.authorities());
         TlsInputMeter meter = new TlsInputMeter();
         handler.setCumulator(meter);
         channel.pipeline().addFirst(handler, meter);

@@ -1,0 +1,187 @@
+package io.epochlog.server.security;
+
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_CERTIFICATE_FILE;
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_KEY_FILE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.server.config.NodeConfig;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The certificates that OpenSSL writes, at a node's start and in a reload. */
+class TlsFilesTest {
+    private static final String P_256 = "ec -pkeyopt ec_paramgen_curve:P-256";
+    private static final String P_521 = "ec -pkeyopt ec_paramgen_curve:P-521";
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {P_256, "ec -pkeyopt ec_paramgen_curve:P-384", P_521, "rsa:2048", "rsa-pss", "ed25519", "ed448"})
+    void nodesAndClientsCompleteHandshakes(String keyType) throws Exception {
+        createAllFiles(keyType);
+        assertThat(connectClient(loadSecurity())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void acceptsP521ClientOfP256Authority() throws Exception {
+        createAllFiles(P_256);
+        issueCertificate("client", "client-ca", P_521, "");
+        assertThat(connectClient(loadSecurity())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "epochlog-node-1 | peer-ca | " + P_256 + " | extendedKeyUsage=serverAuth | TLS client authentication",
+                "epochlog-node-1 | peer-ca | " + P_256 + " | extendedKeyUsage=clientAuth | TLS server authentication",
+                "epochlog-node-1 | peer-ca | " + P_256 + " | keyUsage=keyAgreement | cannot complete a handshake",
+                "epochlog-node-1 | peer-ca | " + P_521
+                        + " | extendedKeyUsage=serverAuth,clientAuth | only if an authority",
+                "broker | client-ca | " + P_256 + " | extendedKeyUsage=clientAuth | without serverAuth"
+            })
+    void refusesCertificateThatCannotCompleteItsHandshakes(
+            String name, String authority, String keyType, String extension, String expectedMessage) throws Exception {
+        createAllFiles(P_256);
+        issueCertificate(name, authority, keyType, "-addext " + extension);
+
+        assertThatThrownBy(this::loadSecurity)
+                .isInstanceOf(OperatorException.class)
+                .hasMessageContainingAll(name + ".pem", expectedMessage);
+    }
+
+    @Test
+    void reloadsCertificatesAndAuthorities() throws Exception {
+        createAllFiles(P_256);
+        NodeSecurity security = loadSecurity();
+        createAllFiles(P_256);
+        assertThat(connectClient(security)).isPresent();
+        assertThat(connectPeer(security, loadSecurity())).isPresent();
+
+        security.reloader().reloadChangedFiles();
+
+        assertThat(connectClient(security)).isEmpty();
+        assertThat(connectPeer(security, loadSecurity())).isEmpty();
+        assertThat(connectPeer(loadSecurity(), security)).isEmpty();
+    }
+
+    @Test
+    void keepsPreviousFilesWhileOneIsInvalid() throws Exception {
+        createAllFiles(P_256);
+        NodeSecurity security = loadSecurity();
+        Instant expiry = security.reloader().getCertificateExpiry();
+        issueCertificate("broker", "client-ca", P_256, "-days 1");
+        String key = Files.readString(directory.resolve("broker.key"));
+
+        for (String content : List.of("", Files.readString(directory.resolve("client.key")))) {
+            Files.writeString(directory.resolve("broker.key"), content, StandardOpenOption.TRUNCATE_EXISTING);
+            security.reloader().reloadChangedFiles();
+            assertThat(security.reloader().findFailure()).contains("client.tls.key.file");
+            assertThat(security.reloader().getCertificateExpiry()).isEqualTo(expiry);
+            assertThat(connectClient(security)).isEmpty();
+        }
+        Files.writeString(directory.resolve("broker.key"), key);
+        security.reloader().reloadChangedFiles();
+
+        assertThat(security.reloader().findFailure()).isNull();
+        assertThat(security.reloader().getCertificateExpiry()).isBefore(expiry);
+    }
+
+    private Optional<String> connectClient(NodeSecurity security) throws IOException {
+        return TrialHandshake.findFailure(
+                Objects.requireNonNull(security.clientPorts().getFirst().tls()).getSslContext(),
+                SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .keyManager(
+                                createFiles()
+                                        .readKey(
+                                                CLIENT_KEY_FILE,
+                                                readClientChain().getFirst()),
+                                readClientChain())
+                        .trustManager(directory.resolve("client-ca.pem").toFile())
+                        .endpointIdentificationAlgorithm(null)
+                        .build());
+    }
+
+    private List<X509Certificate> readClientChain() {
+        return createFiles().readChain(CLIENT_CERTIFICATE_FILE);
+    }
+
+    private SecurityFiles createFiles() {
+        return new SecurityFiles(createConfig("client"));
+    }
+
+    private static Optional<String> connectPeer(NodeSecurity acceptor, NodeSecurity initiator) {
+        return TrialHandshake.findFailure(
+                Objects.requireNonNull(acceptor.peerTls()).acceptor().getSslContext(),
+                Objects.requireNonNull(initiator.peerTls()).initiator().getSslContext());
+    }
+
+    private NodeSecurity loadSecurity() {
+        return NodeSecurity.load(createConfig("broker"));
+    }
+
+    private NodeConfig createConfig(String clientPortName) {
+        return new NodeConfig(
+                Map.of(
+                        "node.id", "1",
+                        "node.role", "broker",
+                        "data.directory", "data",
+                        "controllers", "7@127.0.0.1:28000",
+                        "peer.tls.certificate.file", "epochlog-node-1.pem",
+                        "peer.tls.key.file", "epochlog-node-1.key",
+                        "peer.tls.ca.file", "peer-ca.pem",
+                        "client.tls.certificate.file", clientPortName + ".pem",
+                        "client.tls.key.file", clientPortName + ".key",
+                        "client.tls.ca.file", "client-ca.pem"),
+                directory);
+    }
+
+    private void createAllFiles(String keyType) throws Exception {
+        createCertificate("peer-ca", keyType, "");
+        createCertificate("client-ca", keyType, "");
+        issueCertificate("epochlog-node-1", "peer-ca", keyType, "");
+        issueCertificate("broker", "client-ca", keyType, "");
+        issueCertificate("client", "client-ca", keyType, "");
+    }
+
+    private void issueCertificate(String name, String authority, String keyType, String options) throws Exception {
+        createCertificate(
+                name,
+                keyType,
+                "-CA %1$s.pem -CAkey %1$s.key -addext basicConstraints=CA:FALSE %2$s".formatted(authority, options));
+    }
+
+    private void createCertificate(String name, String keyType, String options) throws Exception {
+        String command = "openssl req -x509 -newkey %2$s -noenc -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem %3$s"
+                .formatted(name, keyType, options);
+        Process process = new ProcessBuilder(command.strip().split(" "))
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+}
