@@ -15,6 +15,11 @@ import io.epochlog.storage.api.RepairSource;
 import io.epochlog.storage.api.StorageListener;
 import io.epochlog.storage.checkpoint.CheckpointSchedule;
 import io.epochlog.storage.checkpoint.Checkpointer;
+import io.epochlog.storage.checkpoint.DiskSpaceMonitor;
+import io.epochlog.storage.checkpoint.FileIdAllocator;
+import io.epochlog.storage.checkpoint.ProducerFiles;
+import io.epochlog.storage.checkpoint.ProducerMerger;
+import io.epochlog.storage.checkpoint.SegmentExpiry;
 import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageMetrics;
@@ -26,18 +31,23 @@ import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.file.ActiveFiles;
 import io.epochlog.storage.file.DirectoryIdentity;
 import io.epochlog.storage.file.IdentityFiles;
+import io.epochlog.storage.file.QuarantineSpace;
 import io.epochlog.storage.log.LogState;
+import io.epochlog.storage.log.StoreLoader;
 import io.epochlog.storage.log.StoreState;
+import io.epochlog.storage.partition.PartitionContext;
 import io.epochlog.storage.partition.WalPartitionLog;
 import io.epochlog.storage.quarantine.LocalQuarantineDirectory;
 import io.epochlog.storage.repair.LocalRepairSource;
 import io.epochlog.storage.repair.RepairScheduler;
+import io.epochlog.storage.repair.SnapshotExports;
 import io.epochlog.storage.scrub.DirectoryMonitor;
 import io.epochlog.storage.scrub.LostSegmentMonitor;
-import io.epochlog.storage.scrub.MissingSegmentSearch;
 import io.epochlog.storage.scrub.Scrubber;
 import io.epochlog.storage.scrub.StartupVerifier;
 import io.epochlog.storage.scrub.VerificationMarker;
+import io.epochlog.storage.scrub.VerificationQueue;
+import io.epochlog.storage.scrub.WalVerifier;
 import io.epochlog.storage.wal.AppendStallTracker;
 import io.epochlog.storage.wal.WalEntry;
 import io.epochlog.storage.wal.WalProof;
@@ -66,6 +76,11 @@ public final class WalLogStore implements LogStore {
     private final RepairScheduler repairs;
     private final StoreState state;
     private final WalWriter wal;
+    private final DiskSpaceMonitor diskSpace;
+    private final SegmentExpiry expiry;
+    private final RepairSource repairSource;
+    private final PartitionContext partitionContext;
+    private final VerificationQueue verificationQueue;
     private final Compactor compactor;
     private final Map<PartitionId, WalPartitionLog> logs = new LinkedHashMap<>();
     private final AppendStallTracker stallTracker = new AppendStallTracker();
@@ -76,21 +91,53 @@ public final class WalLogStore implements LogStore {
     private WalLogStore(
             StoreContext context,
             DirectoryIdentity identity,
-            StoreJournal journal,
-            RepairScheduler repairs,
+            StoreRecovery.Result recovery,
+            WalProof proof,
             VerificationMarker.VerifiedTimes verifiedTimes)
             throws IOException {
         this.context = context;
         this.identity = identity;
-        this.journal = journal;
-        this.repairs = repairs;
-        state = journal.getState();
+        StoreLoader loader = recovery.loader();
+        state = loader.getState();
+        diskSpace = new DiskSpaceMonitor(
+                context, state, loader.getCache(), loader.getWalEnd().address());
+        QuarantineSpace quarantineSpace = new QuarantineSpace(context.disk(), diskSpace.getReserveBytes());
+        FileIdAllocator fileIds = new FileIdAllocator(loader, context.loop().getWallClockMs());
+        journal = new StoreJournal(context, identity, loader, proof, fileIds, diskSpace);
         wal = journal.getWal();
-        verifier = new StartupVerifier(context, journal, verifiedTimes);
+
+        ProducerFiles producerFiles = new ProducerFiles(context, journal, fileIds);
+        ProducerMerger merger = new ProducerMerger(context, journal, producerFiles, diskSpace);
+        expiry = new SegmentExpiry(context, journal, producerFiles, diskSpace);
+        journal.setCheckpointListener(log -> {
+            merger.reviewLog(log);
+            expiry.reviewLog(log);
+        });
+        state.getLogs().forEach(expiry::reviewLog);
+
+        repairs = new RepairScheduler(context, journal, producerFiles, diskSpace, expiry);
+        journal.setDamageListener(repairs::recordDamage);
+        recovery.damage().forEach(repairs::restoreMarks);
+        SnapshotExports exports = new SnapshotExports(context, journal, producerFiles, diskSpace);
+        repairSource = new LocalRepairSource(context, journal, repairs, exports);
+
+        verificationQueue = new VerificationQueue(context, journal);
+        verifier = new StartupVerifier(context, journal, verificationQueue, verifiedTimes);
         directoryMonitor = new DirectoryMonitor(context, journal, () -> this.identity);
-        state.getLogs()
-                .forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(context, journal, repairs, log)));
-        compactor = new Compactor(context, journal, repairs, verifier, this::getOrCreateLog);
+
+        partitionContext = new PartitionContext(
+                context,
+                journal,
+                repairs,
+                producerFiles,
+                diskSpace,
+                quarantineSpace,
+                exports,
+                expiry,
+                new WalVerifier(context, journal));
+        state.getLogs().forEach(log -> logs.put(log.getPartitionId(), new WalPartitionLog(partitionContext, log)));
+        compactor = new Compactor(
+                context, journal, fileIds, diskSpace, quarantineSpace, repairs, verifier, this::getOrCreateLog);
         journal.setCompactionObserver(compactor::reviewLog);
         state.getLogs().forEach(compactor::reviewLog);
     }
@@ -122,26 +169,20 @@ public final class WalLogStore implements LogStore {
                 runtime.processId(),
                 recovery.loader().getWalReader(),
                 recovery.loader().getWalEnd());
-        StoreJournal journal = new StoreJournal(context, identity, recovery.loader(), proof);
-        RepairScheduler repairs = new RepairScheduler(context, journal);
-        journal.setDamageListener(repairs::recordDamage);
-        recovery.damage().forEach(repairs::restoreMarks);
-        WalLogStore store = new WalLogStore(context, identity, journal, repairs, verifiedTimes);
-        Checkpointer checkpointer = journal.getCheckpointer();
+        WalLogStore store = new WalLogStore(context, identity, recovery, proof, verifiedTimes);
+        Checkpointer checkpointer = store.journal.getCheckpointer();
         LOG.info(
                 "Opened the log store: logCount={}, proven={}, replayedBytes={}, durationMs={}",
                 store.logs.size(),
                 proof.getProcessIds().size() > 1,
                 checkpointer.getSchedule().getUncheckpointedBytes(),
                 runtime.loop().getMonotonicMs() - startMs);
-        if (journal.getWal().getEndAddress() > 0) {
+        if (store.wal.getEndAddress() > 0) {
             // The first checkpoint frees what the replayed entries deleted and what a crash left, and renews the
             // manifest.
 
             checkpointer.requestCleanup();
-            MissingSegmentSearch search = new MissingSegmentSearch(
-                    context, List.copyOf(store.state.getLogs()).iterator(), journal::reportDamage, store.verifier);
-            runtime.loop().scheduleMs(settings.checkpointDelayMs(), search::checkNextLog);
+            store.verifier.scheduleMissingFileChecks();
         }
         runtime.loop().execute(checkpointer::startCheckpointIfDue);
         store.registerGauges(runtime.metrics());
@@ -150,15 +191,15 @@ public final class WalLogStore implements LogStore {
 
     /** R14: returns this store as a source for the repairs of other replicas. */
     public RepairSource getRepairSource() {
-        return new LocalRepairSource(context, journal, repairs);
+        return repairSource;
     }
 
     /** R14: starts the scrub and the repair of damage. Blocks; call it once, after {@link #open}. */
     public void startRepairs(RepairPeers peers, ScrubSettings settings, Metrics metrics) {
-        Scrubber scrubber = new Scrubber(context, journal, repairs, settings, metrics);
+        Scrubber scrubber = new Scrubber(context, journal, repairs, verificationQueue, settings, metrics);
         scrubber.start();
-        verifier.setFindingsSavedCondition(scrubber::isStateSaved);
-        repairs.startRepairs(peers, scrubber::requestSave);
+        verifier.setScrubber(scrubber);
+        repairs.startRepairs(repairSource, peers, scrubber::requestSave);
         metrics.registerGauge(
                 "storage_damaged_ranges",
                 "Damaged ranges and producer snapshots that are not repaired yet",
@@ -219,9 +260,8 @@ public final class WalLogStore implements LogStore {
     @Override
     public void raiseFeatureVersion(int featureVersion) {
         if (featureVersion > state.getFeatureVersion()) {
-            journal.applyEntry(new WalEntry.RaiseFeatureVersion(
-                    featureVersion)); // An empty store has nothing to migrate, so its first ordinary checkpoint creates
-            // the manifest.
+            journal.applyEntry(new WalEntry.RaiseFeatureVersion(featureVersion));
+            // An empty store has nothing to migrate, so its first ordinary checkpoint creates the manifest.
             if (state.getLogCount() > 0) {
                 journal.getCheckpointer().requestMigration();
             }
@@ -236,7 +276,7 @@ public final class WalLogStore implements LogStore {
     @Override
     public PartitionLog getOrCreateLog(PartitionId partitionId) {
         return logs.computeIfAbsent(
-                partitionId, id -> new WalPartitionLog(context, journal, repairs, state.getLogForUpdate(id)));
+                partitionId, id -> new WalPartitionLog(partitionContext, state.getLogForUpdate(id)));
     }
 
     @Override
@@ -299,22 +339,22 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public boolean isReserveExhausted() {
-        return journal.getDiskSpace().isReserveExhausted();
+        return diskSpace.isReserveExhausted();
     }
 
     @Override
     public long getBacklogSpaceBytes() {
-        return journal.getDiskSpace().getBacklogSpaceBytes();
+        return diskSpace.getBacklogSpaceBytes();
     }
 
     @Override
     public long getUsableDiskBytes() {
-        return journal.getDiskSpace().getUsableBytes();
+        return diskSpace.getUsableBytes();
     }
 
     @Override
     public boolean isDiskFull() {
-        return journal.getDiskSpace().isDiskFull();
+        return diskSpace.isDiskFull();
     }
 
     @Override
@@ -328,7 +368,7 @@ public final class WalLogStore implements LogStore {
         boolean backlogged = isBacklogged() && !isDiskFull();
         long backlogMs = stallTracker.measureStallMs(context.loop().getMonotonicMs(), backlogged, wal.getAppendCount());
         long writeStallMs = isDiskFull()
-                ? Math.min(getWalStallMs(), journal.getDiskSpace().getCheckDelayMs())
+                ? Math.min(getWalStallMs(), diskSpace.getCheckDelayMs())
                 : Math.max(getWalStallMs(), repairs.getReplacementStallMs());
         long readStallMs = Math.max(
                 directoryMonitor.getFailureDurationMs(),
@@ -340,12 +380,12 @@ public final class WalLogStore implements LogStore {
     public void startFileMonitors() {
         verifier.startDueChecks();
 
-        LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(context, journal, repairs);
+        LostSegmentMonitor segmentMonitor = new LostSegmentMonitor(journal, repairs, verificationQueue);
         context.loop().repeatEveryMs(DirectoryMonitor.CHECK_INTERVAL_MS, () -> {
             directoryMonitor.startCheck();
             segmentMonitor.startCheck();
-            journal.getDiskSpace().requestCheck();
-            if (journal.getDiskSpace().isCheckpointUseful()) {
+            diskSpace.requestCheck();
+            if (diskSpace.isCheckpointUseful()) {
                 journal.getCheckpointer().requestCleanup();
             }
         });
@@ -374,9 +414,9 @@ public final class WalLogStore implements LogStore {
         metrics.registerGauge(
                 "storage_expiry_pending_logs",
                 "Logs with expired segments that are not dropped yet",
-                journal.getExpiry()::countPendingLogs);
+                expiry::countPendingLogs);
         metrics.registerGauge(
-                "storage_disk_usable_bytes", "Free space after the last write", journal.getDiskSpace()::getUsableBytes);
+                "storage_disk_usable_bytes", "Free space after the last write", diskSpace::getUsableBytes);
         metrics.registerGauge(
                 "storage_disk_full", "1 while writes are refused for lack of space", () -> isDiskFull() ? 1 : 0);
         metrics.registerGauge(

@@ -56,7 +56,7 @@ public final class Checkpointer {
             StoreLoader loader,
             WalWriter wal,
             BiConsumer<LogState, DamagedDataException> damageHandler,
-            ProducerFiles producerFiles,
+            FileIdAllocator fileIds,
             Consumer<LogState> checkpointListener)
             throws IOException {
         this.checkpointListener = checkpointListener;
@@ -68,7 +68,7 @@ public final class Checkpointer {
         checkpoint = loader.getCheckpoint();
         schedule = new CheckpointSchedule(context, loader, wal);
         writer = loader.createCheckpointWriter();
-        cleanup = new FileCleanup(context, producerFiles::isCreatedByThisProcess);
+        cleanup = new FileCleanup(context, fileIds::isAllocatedByThisProcess);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }

@@ -20,14 +20,16 @@ final class DropPacer {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final DiskSpaceMonitor diskSpace;
     private final Set<LogState> preparedLogs = new LinkedHashSet<>();
     private boolean timerPending;
     private long delayCount;
     private long checkpointCount;
 
-    DropPacer(StoreContext context, StoreJournal journal) {
+    DropPacer(StoreContext context, StoreJournal journal, DiskSpaceMonitor diskSpace) {
         this.context = context;
         this.journal = journal;
+        this.diskSpace = diskSpace;
     }
 
     /** Call when {@code log} gets a {@link PreparedDrop}. */
@@ -54,7 +56,7 @@ final class DropPacer {
         long freedBytes =
                 preparedLogs.stream().mapToLong(LogState::getExpiredBytes).sum();
         long allowedBytes = freedBytes / FREED_BYTES_PER_PADDING_BYTE + delayCount * PADDING_BYTES_PER_DELAY;
-        if (journal.getDiskSpace().isDiskFull() || estimatePaddingBytes() <= allowedBytes) {
+        if (diskSpace.isDiskFull() || estimatePaddingBytes() <= allowedBytes) {
             journal.getCheckpointer().requestCheckpoint(() -> {});
         } else {
             scheduleReview();

@@ -112,7 +112,7 @@ public final class OrphanFiles {
     }
 
     private boolean isCreatedLater(long fileId) {
-        if (fileId >= ProducerFiles.MIN_FILE_ID && fileId < Extent.FIRST_CONSECUTIVE_ID) {
+        if (fileId >= FileIdAllocator.MIN_FILE_ID && fileId < Extent.FIRST_CONSECUTIVE_ID) {
             return ownProducerFileIds.test(fileId);
         }
         return fileId >= Extent.FIRST_CONSECUTIVE_ID

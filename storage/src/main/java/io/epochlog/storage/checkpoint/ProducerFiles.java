@@ -8,14 +8,11 @@ import io.epochlog.storage.common.TransientReadException;
 import io.epochlog.storage.executor.DiskThreads;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.file.DataDirectory;
-import io.epochlog.storage.log.StoreLoader;
-import io.epochlog.storage.producer.ProducerTable;
 import io.epochlog.storage.reader.SegmentReader;
 import io.epochlog.storage.snapshot.ProducerRun;
 import io.epochlog.storage.snapshot.ProducerRunWriter;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,41 +25,25 @@ import org.slf4j.LoggerFactory;
  * checkpoint names it, and its creator ends with {@link #deleteFile} or {@link #deleteFileIfUnused}. State thread only.
  */
 public final class ProducerFiles {
-    /** Above the IDs of the files that checkpoints create. */
-    public static final long MIN_FILE_ID = 1L << 59;
-
     private static final Logger LOG = LoggerFactory.getLogger(ProducerFiles.class);
-    private static final long MAX_FILES_PER_PROCESS = 1L << 36;
 
     private final StoreContext context;
     private final StoreJournal journal;
-    private final long firstFileId;
-    private final AtomicLong nextFileId;
+    private final FileIdAllocator fileIds;
 
     /** Runs on a disk thread. The files that the log had at its submission exist until it ends. */
     public interface Task<T> {
         T writeRuns(SegmentReader reader, ProducerRunWriter writer) throws IOException, DamagedDataException;
     }
 
-    public ProducerFiles(StoreContext context, StoreJournal journal, StoreLoader loader) {
+    public ProducerFiles(StoreContext context, StoreJournal journal, FileIdAllocator fileIds) {
         this.context = context;
         this.journal = journal;
-        // Each process takes a pseudorandom range of IDs, because a crash can leave a file and no record of its ID.
-        long seed = ProducerTable.computeHash(context.loop().getWallClockMs())
-                + loader.getWalEnd().sequence()
-                + loader.getCheckpoint().number();
-        firstFileId = MIN_FILE_ID + Math.floorMod(ProducerTable.computeHash(seed), MIN_FILE_ID - MAX_FILES_PER_PROCESS);
-        nextFileId = new AtomicLong(firstFileId);
+        this.fileIds = fileIds;
     }
 
-    /** Thread-safe. */
-    public boolean isCreatedByThisProcess(long fileId) {
-        return fileId >= firstFileId && fileId - firstFileId < MAX_FILES_PER_PROCESS;
-    }
-
-    /** Thread-safe. Compaction also takes these IDs, for the segments that it writes outside checkpoints. */
     public long allocateFileId() {
-        return nextFileId.getAndIncrement();
+        return fileIds.allocateFileId();
     }
 
     public ProducerRunWriter createWriter(PartitionId partitionId) {
@@ -72,7 +53,7 @@ public final class ProducerFiles {
                 context.metrics(),
                 partitionId,
                 journal.getState().getFeatureVersion(),
-                this::allocateFileId);
+                fileIds::allocateFileId);
     }
 
     /**

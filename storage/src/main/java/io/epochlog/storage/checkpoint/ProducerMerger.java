@@ -18,12 +18,17 @@ import java.util.SequencedSet;
 public final class ProducerMerger {
     private final StoreContext context;
     private final StoreJournal journal;
+    private final ProducerFiles producerFiles;
+    private final DiskSpaceMonitor diskSpace;
     private final SequencedSet<LogState> candidates = new LinkedHashSet<>();
     private boolean running;
 
-    public ProducerMerger(StoreContext context, StoreJournal journal) {
+    public ProducerMerger(
+            StoreContext context, StoreJournal journal, ProducerFiles producerFiles, DiskSpaceMonitor diskSpace) {
         this.context = context;
         this.journal = journal;
+        this.producerFiles = producerFiles;
+        this.diskSpace = diskSpace;
     }
 
     /** Call after a checkpoint of {@code log}. */
@@ -47,7 +52,7 @@ public final class ProducerMerger {
             List<ProducerRun> recentInputs =
                     policy.selectMergeInputs(storedLog.recentProducers().runs());
             List<ProducerRun> inputs = startInputs.size() > recentInputs.size() ? startInputs : recentInputs;
-            if (!inputs.isEmpty() && !log.isDeleted() && !journal.getDiskSpace().isDiskFull()) {
+            if (!inputs.isEmpty() && !log.isDeleted() && !diskSpace.isDiskFull()) {
                 mergeRuns(log, inputs);
             }
         }
@@ -57,29 +62,28 @@ public final class ProducerMerger {
         running = true;
         PartitionId partitionId = log.getPartitionId();
         long generation = log.getGeneration();
-        journal.getProducerFiles()
-                .writeInBackground(
-                        partitionId,
-                        (reader, writer) -> writer.writeRun(
-                                new ProducerMergeCursor(reader.getDisk(), partitionId, inputs, List.of()),
-                                inputs.getLast().offset(),
-                                0),
-                        merged -> merged,
-                        merged -> {
-                            if (!log.isDeleted()) {
-                                log.addProducerMerge(inputs, merged);
-                                journal.getState().markDirty(log);
-                                candidates.add(log);
-                            }
-                            journal.getProducerFiles().deleteFileIfUnused(partitionId, merged);
-                            endMerge();
-                        },
-                        damage -> {
-                            if (damage != null && generation == log.getGeneration()) {
-                                journal.reportDamage(log, damage);
-                            }
-                            endMerge();
-                        });
+        producerFiles.writeInBackground(
+                partitionId,
+                (reader, writer) -> writer.writeRun(
+                        new ProducerMergeCursor(reader.getDisk(), partitionId, inputs, List.of()),
+                        inputs.getLast().offset(),
+                        0),
+                merged -> merged,
+                merged -> {
+                    if (!log.isDeleted()) {
+                        log.addProducerMerge(inputs, merged);
+                        journal.getState().markDirty(log);
+                        candidates.add(log);
+                    }
+                    producerFiles.deleteFileIfUnused(partitionId, merged);
+                    endMerge();
+                },
+                damage -> {
+                    if (damage != null && generation == log.getGeneration()) {
+                        journal.reportDamage(log, damage);
+                    }
+                    endMerge();
+                });
     }
 
     private void endMerge() {

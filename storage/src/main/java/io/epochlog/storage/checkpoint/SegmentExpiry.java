@@ -34,6 +34,8 @@ public final class SegmentExpiry {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final ProducerFiles producerFiles;
+    private final DiskSpaceMonitor diskSpace;
     private final DropPacer pacer;
     private final Deque<DiskThreads.Worker> idleWorkers;
     private final SequencedSet<LogState> waitingLogs = new LinkedHashSet<>();
@@ -50,10 +52,13 @@ public final class SegmentExpiry {
     private record StepResult(
             PreparedDrop drop, long endOffset, @Nullable DamagedDataException evidenceDamage) {}
 
-    SegmentExpiry(StoreContext context, StoreJournal journal) {
+    public SegmentExpiry(
+            StoreContext context, StoreJournal journal, ProducerFiles producerFiles, DiskSpaceMonitor diskSpace) {
         this.context = context;
         this.journal = journal;
-        pacer = new DropPacer(context, journal);
+        this.producerFiles = producerFiles;
+        this.diskSpace = diskSpace;
+        pacer = new DropPacer(context, journal, diskSpace);
         idleWorkers = new ArrayDeque<>(context.threads().getExpiryWorkers());
     }
 
@@ -103,21 +108,20 @@ public final class SegmentExpiry {
             idleWorkers.add(worker);
             startSteps();
         };
-        journal.getProducerFiles()
-                .executeTask(
-                        worker,
-                        partitionId,
-                        (reader, writer) -> prepareDrop(
-                                new StoredProducers(reader, partitionId, storedLog), writer, generation, endOffset),
-                        result -> result.drop().createdRuns(),
-                        result -> {
-                            completeStep(log, result);
-                            releaseWorker.run();
-                        },
-                        damage -> {
-                            failStep(log, storedLog.start().offset(), generation, damage);
-                            releaseWorker.run();
-                        });
+        producerFiles.executeTask(
+                worker,
+                partitionId,
+                (reader, writer) ->
+                        prepareDrop(new StoredProducers(reader, partitionId, storedLog), writer, generation, endOffset),
+                result -> result.drop().createdRuns(),
+                result -> {
+                    completeStep(log, result);
+                    releaseWorker.run();
+                },
+                damage -> {
+                    failStep(log, storedLog.start().offset(), generation, damage);
+                    releaseWorker.run();
+                });
     }
 
     /** Runs on an expiry worker. */
@@ -132,7 +136,7 @@ public final class SegmentExpiry {
         for (ProducerRun run : createdRuns) {
             // The checkpoint syncs the small runs of all logs together.
             if (writer.getPolicy().isLarge(run)) {
-                journal.getProducerFiles().syncFile(run.getPath(stored.partitionId()));
+                producerFiles.syncFile(run.getPath(stored.partitionId()));
             }
         }
         return new StepResult(
@@ -152,7 +156,7 @@ public final class SegmentExpiry {
         // P4: the repair replaces the damaged segments with the best snapshot that any replica offers, this one
         // included.
         if (log.isDeleted() || (result.evidenceDamage() != null && evidenceRepairCondition.getAsBoolean())) {
-            drop.createdRuns().forEach(run -> journal.getProducerFiles().deleteFile(partitionId, run));
+            drop.createdRuns().forEach(run -> producerFiles.deleteFile(partitionId, run));
             failStep(log, drop.startOffset(), drop.generation(), result.evidenceDamage());
             return;
         }
@@ -160,8 +164,7 @@ public final class SegmentExpiry {
         journal.getState().markDirty(log);
         drop.createdRuns().forEach(run -> journal.getState().addOfferedFile(run.getPath(partitionId), partitionId));
         journal.getCheckpointer().awaitCheckpoint(() -> releaseLog(log));
-        if (drop.snapshot().offset() < result.endOffset()
-                || journal.getDiskSpace().isDiskFull()) {
+        if (drop.snapshot().offset() < result.endOffset() || diskSpace.isDiskFull()) {
             // The log's next step, or the writes, wait for this checkpoint.
             journal.getCheckpointer().requestCheckpoint(() -> {});
         } else {

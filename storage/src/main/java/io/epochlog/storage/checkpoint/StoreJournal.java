@@ -10,7 +10,6 @@ import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.file.DirectoryIdentity;
-import io.epochlog.storage.file.QuarantineSpace;
 import io.epochlog.storage.log.LogReplacement;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreLoader;
@@ -30,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The way to change a running store: each change goes to the WAL and to the {@link StoreState} in one step. Confined to
- * the state thread.
+ * The way to change a running store: each change goes to the WAL and to the {@link StoreState} in one step, and later
+ * into a checkpoint. It owns those stages and no other part of the store. Confined to the state thread.
  */
 public final class StoreJournal {
     private static final Logger LOG = LoggerFactory.getLogger(StoreJournal.class);
@@ -42,28 +41,24 @@ public final class StoreJournal {
     private final WalWriter wal;
     private final Checkpointer checkpointer;
     private final DiskSpaceMonitor diskSpace;
-    private final QuarantineSpace quarantineSpace;
-    private final ProducerFiles producerFiles;
-    private final SnapshotExports exports;
-    private final SegmentExpiry expiry;
-    private final WalVerifier walVerifier;
     private @Nullable StorageListener listener;
     private @Nullable BiConsumer<LogState, DamagedDataException> damageListener;
     private WalEntry.RecordMetadataIndex metadataEntry = new WalEntry.RecordMetadataIndex(0, null);
+    private Consumer<LogState> checkpointListener = _ -> {};
     private Consumer<LogState> compactionObserver = _ -> {};
 
-    public StoreJournal(StoreContext context, DirectoryIdentity identity, StoreLoader loader, WalProof proof)
+    public StoreJournal(
+            StoreContext context,
+            DirectoryIdentity identity,
+            StoreLoader loader,
+            WalProof proof,
+            FileIdAllocator fileIds,
+            DiskSpaceMonitor diskSpace)
             throws IOException {
         this.context = context;
         state = loader.getState();
         cache = loader.getCache();
-        diskSpace =
-                new DiskSpaceMonitor(context, state, cache, loader.getWalEnd().address());
-        quarantineSpace = new QuarantineSpace(context.disk(), diskSpace.getReserveBytes());
-        producerFiles = new ProducerFiles(context, this, loader);
-        walVerifier = new WalVerifier(context, this);
-        exports = new SnapshotExports(context, this);
-
+        this.diskSpace = diskSpace;
         WalFileSet files = new WalFileSet(
                 context.disk(),
                 context.settings(),
@@ -77,13 +72,8 @@ public final class StoreJournal {
                 loader.getWalReader().findLastAssignedAddress(loader.getWalEnd()));
         wal = new WalWriter(
                 context, cache, files, proof, identity.getChecksumSalt(), loader.getWalEnd(), this::handleFrameDurable);
-        ProducerMerger merger = new ProducerMerger(context, this);
-        expiry = new SegmentExpiry(context, this);
-        checkpointer = new Checkpointer(context, loader, wal, this::reportDamage, producerFiles, log -> {
-            merger.reviewLog(log);
-            expiry.reviewLog(log);
-        });
-        state.getLogs().forEach(expiry::reviewLog);
+        checkpointer = new Checkpointer(
+                context, loader, wal, this::reportDamage, fileIds, log -> checkpointListener.accept(log));
     }
 
     public StoreState getState() {
@@ -98,32 +88,8 @@ public final class StoreJournal {
         return wal;
     }
 
-    public WalVerifier getWalVerifier() {
-        return walVerifier;
-    }
-
     public Checkpointer getCheckpointer() {
         return checkpointer;
-    }
-
-    public DiskSpaceMonitor getDiskSpace() {
-        return diskSpace;
-    }
-
-    public QuarantineSpace getQuarantineSpace() {
-        return quarantineSpace;
-    }
-
-    public ProducerFiles getProducerFiles() {
-        return producerFiles;
-    }
-
-    public SegmentExpiry getExpiry() {
-        return expiry;
-    }
-
-    public SnapshotExports getExports() {
-        return exports;
     }
 
     /** Release 0.1.0 neither answers a repair request nor reads the resulting segments. */
@@ -138,6 +104,11 @@ public final class StoreJournal {
     /** Sets what receives the damage that is to be repaired in place. Call it before the store is used. */
     public void setDamageListener(BiConsumer<LogState, DamagedDataException> listener) {
         damageListener = listener;
+    }
+
+    /** Sets what receives each log that a checkpoint has changed. Call it before the store is used. */
+    public void setCheckpointListener(Consumer<LogState> listener) {
+        checkpointListener = listener;
     }
 
     /** The index reaches the WAL only with the next change, so that an idle broker writes nothing. */

@@ -3,11 +3,12 @@ package io.epochlog.storage.compaction;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.storage.api.BatchCopy;
 import io.epochlog.storage.api.LogTransactions;
-import io.epochlog.storage.checkpoint.ProducerFiles;
+import io.epochlog.storage.checkpoint.FileIdAllocator;
 import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.OffsetRange;
 import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.file.QuarantineSpace;
 import io.epochlog.storage.log.LogReplacement;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.reader.StoredLog;
@@ -26,6 +27,8 @@ final class CompactionPass {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final FileIdAllocator fileIds;
+    private final QuarantineSpace quarantineSpace;
     private final LogState log;
     private final Listener listener;
     private final CompactionState state;
@@ -52,9 +55,17 @@ final class CompactionPass {
     private boolean working = true;
 
     CompactionPass(
-            StoreContext context, StoreJournal journal, LogState log, LogTransactions transactions, Listener listener) {
+            StoreContext context,
+            StoreJournal journal,
+            FileIdAllocator fileIds,
+            QuarantineSpace quarantineSpace,
+            LogState log,
+            LogTransactions transactions,
+            Listener listener) {
         this.context = context;
         this.journal = journal;
+        this.fileIds = fileIds;
+        this.quarantineSpace = quarantineSpace;
         this.log = log;
         this.listener = listener;
         state = log.getCompaction();
@@ -154,7 +165,7 @@ final class CompactionPass {
 
     /** The slice that an earlier pass left of a checkpoint's segment would keep that whole file, with the removed records. */
     private boolean mayKeepFile(Segment segment) {
-        boolean slice = segment.truncated() && segment.fileId() < ProducerFiles.MIN_FILE_ID;
+        boolean slice = segment.truncated() && segment.fileId() < FileIdAllocator.MIN_FILE_ID;
         return !slice
                 && segment.isFull(
                         Math.max(context.settings().segmentBytes() / SMALL_SEGMENT_DIVISOR, 2 * Disk.BLOCK_SIZE));
@@ -194,11 +205,7 @@ final class CompactionPass {
             return;
         }
         if (outputs.isEmpty() || outputs.getLast().getEndOffset() != offset) {
-            outputs.add(new SegmentOutput(
-                    context,
-                    log.getPartitionId(),
-                    journal.getProducerFiles()::allocateFileId,
-                    journal.getQuarantineSpace()));
+            outputs.add(new SegmentOutput(context, log.getPartitionId(), fileIds::allocateFileId, quarantineSpace));
         }
         SegmentOutput output = outputs.getLast();
         executor.processBatches(

@@ -3,8 +3,11 @@ package io.epochlog.storage.compaction;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Timer;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.checkpoint.DiskSpaceMonitor;
+import io.epochlog.storage.checkpoint.FileIdAllocator;
 import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.executor.StoreContext;
+import io.epochlog.storage.file.QuarantineSpace;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.repair.RepairScheduler;
 import io.epochlog.storage.scrub.StartupVerifier;
@@ -22,6 +25,9 @@ public final class Compactor {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final FileIdAllocator fileIds;
+    private final DiskSpaceMonitor diskSpace;
+    private final QuarantineSpace quarantineSpace;
     private final RepairScheduler repairs;
     private final StartupVerifier verifier;
     private final Function<PartitionId, PartitionLog> logLookup;
@@ -36,6 +42,9 @@ public final class Compactor {
     public Compactor(
             StoreContext context,
             StoreJournal journal,
+            FileIdAllocator fileIds,
+            DiskSpaceMonitor diskSpace,
+            QuarantineSpace quarantineSpace,
             RepairScheduler repairs,
             StartupVerifier verifier,
             Function<PartitionId, PartitionLog> logLookup) {
@@ -43,6 +52,9 @@ public final class Compactor {
         this.logLookup = logLookup;
         this.context = context;
         this.journal = journal;
+        this.fileIds = fileIds;
+        this.diskSpace = diskSpace;
+        this.quarantineSpace = quarantineSpace;
         this.repairs = repairs;
     }
 
@@ -79,7 +91,7 @@ public final class Compactor {
     private boolean tryStartPass(LogState log) {
         PartitionLog partitionLog = logLookup.apply(log.getPartitionId());
         long point = log.getCompaction().point();
-        if (journal.getDiskSpace().isDiskFull()
+        if (diskSpace.isDiskFull()
                 || !verifier.pollVerification(log)
                 || partitionLog.getStableOffset() < point
                 || repairs.hasDamageBelow(log, point)) {
@@ -91,22 +103,33 @@ public final class Compactor {
         }
         working = true;
         busyLogs.add(log);
-        new CompactionPass(context, journal, log, partitionLog.getTransactions(), new CompactionPass.Listener() {
-                    @Override
-                    public void handleWorkEnd() {
-                        working = false;
-                        scheduleReview(0);
-                    }
+        new CompactionPass(
+                        context,
+                        journal,
+                        fileIds,
+                        quarantineSpace,
+                        log,
+                        partitionLog.getTransactions(),
+                        new CompactionPass.Listener() {
+                            @Override
+                            public void handleWorkEnd() {
+                                working = false;
+                                scheduleReview(0);
+                            }
 
-                    @Override
-                    public void handlePassEnd(boolean completed) {
-                        context.loop()
-                                .scheduleMs(completed ? 0 : context.settings().checkpointDelayMs(), () -> {
-                                    busyLogs.remove(log);
-                                    reviewLog(log);
-                                });
-                    }
-                })
+                            @Override
+                            public void handlePassEnd(boolean completed) {
+                                context.loop()
+                                        .scheduleMs(
+                                                completed
+                                                        ? 0
+                                                        : context.settings().checkpointDelayMs(),
+                                                () -> {
+                                                    busyLogs.remove(log);
+                                                    reviewLog(log);
+                                                });
+                            }
+                        })
                 .start();
         return true;
     }

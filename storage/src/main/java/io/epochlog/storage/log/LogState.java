@@ -175,6 +175,10 @@ public final class LogState {
         return generation;
     }
 
+    public boolean hasStoredSegments() {
+        return !isDeleted() && !getStoredLog().segments().isEmpty();
+    }
+
     public boolean isDeleted() {
         return deleted;
     }

@@ -17,7 +17,6 @@ import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordFormatException;
-import io.epochlog.storage.repair.RepairScheduler;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,14 @@ final class BackgroundReads {
 
     private final StoreContext context;
     private final StoreJournal journal;
-    private final RepairScheduler repairs;
+    private final PartitionContext shared;
     private final LogState log;
     private final PartitionId partitionId;
 
-    BackgroundReads(StoreContext context, StoreJournal journal, RepairScheduler repairs, LogState log) {
-        this.context = context;
-        this.journal = journal;
-        this.repairs = repairs;
+    BackgroundReads(PartitionContext shared, LogState log) {
+        this.shared = shared;
+        context = shared.store();
+        journal = shared.journal();
         this.log = log;
         partitionId = log.getPartitionId();
     }
@@ -54,7 +53,7 @@ final class BackgroundReads {
                 : log.readCached(journal.getCache().getView(), offset, endOffset, maxBytes);
         Consumer<ReadResult> completion = cached == null
                 ? callback
-                : result -> journal.getWalVerifier()
+                : result -> shared.walVerifier()
                         .verifyFrames(partitionId, failure -> callback.accept(failure == null ? result : failure));
         startRead(cached, offset, endOffset, maxBytes, priority, completion);
     }
@@ -76,7 +75,7 @@ final class BackgroundReads {
             context.loop().execute(() -> completion.accept(result));
             return;
         }
-        if (repairs.isMarked(log, offset)) {
+        if (shared.repairs().isMarked(log, offset)) {
             context.loop().execute(() -> completion.accept(ReadResult.Failure.DAMAGED));
             return;
         }
@@ -136,7 +135,7 @@ final class BackgroundReads {
                             journal.getCache(),
                             this::readFiles,
                             log.getStoredLog().findProducerLoss(context.loop()),
-                            repairs.canRepairEvidence(),
+                            shared.repairs().canRepairEvidence(),
                             retryBehavior,
                             gapEvidence,
                             batch,

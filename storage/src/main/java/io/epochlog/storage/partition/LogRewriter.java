@@ -17,7 +17,6 @@ import io.epochlog.storage.producer.DroppedTimestamps;
 import io.epochlog.storage.quarantine.QuarantineWriter;
 import io.epochlog.storage.reader.PrefixVerifier;
 import io.epochlog.storage.reader.StoredLog;
-import io.epochlog.storage.repair.RepairScheduler;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.storage.snapshot.ProducerBlocks;
 import io.epochlog.storage.wal.WalEntry;
@@ -31,24 +30,18 @@ import org.jspecify.annotations.Nullable;
 final class LogRewriter {
     private final StoreContext context;
     private final StoreJournal journal;
-    private final RepairScheduler repairs;
+    private final PartitionContext shared;
     private final LogState log;
     private final PartitionId partitionId;
     private final ProducerTracker producers;
     private final DurabilityTracker durability;
 
-    LogRewriter(
-            StoreContext context,
-            StoreJournal journal,
-            RepairScheduler repairs,
-            LogState log,
-            ProducerTracker producers,
-            DurabilityTracker durability) {
+    LogRewriter(PartitionContext shared, LogState log, ProducerTracker producers, DurabilityTracker durability) {
         this.producers = producers;
         this.durability = durability;
-        this.context = context;
-        this.journal = journal;
-        this.repairs = repairs;
+        this.shared = shared;
+        context = shared.store();
+        journal = shared.journal();
         this.log = log;
         partitionId = log.getPartitionId();
     }
@@ -90,14 +83,14 @@ final class LogRewriter {
         long generation = log.getGeneration();
         Consumer<LogSnapshot> onSuccess = snapshot -> {
             if (canceled.getAsBoolean() || generation != log.getGeneration()) {
-                journal.getProducerFiles().deleteFile(partitionId, snapshot.producerFile());
+                shared.producerFiles().deleteFile(partitionId, snapshot.producerFile());
                 callback.accept(null);
             } else {
                 callback.accept(snapshot);
             }
         };
 
-        journal.getProducerFiles()
+        shared.producerFiles()
                 .writeInBackground(
                         partitionId,
                         (reader, writer) -> capture.createSnapshotBelowStart(reader, writer, offset),
@@ -136,7 +129,7 @@ final class LogRewriter {
                                 journal.getState().getFeatureVersion(),
                                 context.loop().getWallClockMs()));
         removeSuffix(log.getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
-            journal.getProducerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
+            shared.producerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
             onApplied.run();
         });
     }
@@ -150,7 +143,7 @@ final class LogRewriter {
             discardUnverifiedSuffix(onApplied);
             return;
         }
-        LogPosition batch = repairs.findDiscardedBatch(log);
+        LogPosition batch = shared.repairs().findDiscardedBatch(log);
         if (batch == null) {
             context.loop().execute(onApplied);
         } else {
@@ -178,7 +171,7 @@ final class LogRewriter {
     }
 
     private void removeSuffix(long offset, boolean quarantine, Runnable change, Runnable onApplied) {
-        removeSuffix(offset, quarantine, journal.getQuarantineSpace(), change, onApplied);
+        removeSuffix(offset, quarantine, shared.quarantineSpace(), change, onApplied);
     }
 
     private void removeSuffix(

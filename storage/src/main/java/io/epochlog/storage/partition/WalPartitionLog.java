@@ -27,7 +27,6 @@ import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.SequenceCheck;
 import io.epochlog.storage.record.BatchHeader;
-import io.epochlog.storage.repair.RepairScheduler;
 import io.epochlog.storage.repair.SnapshotDownload;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.storage.transaction.TransactionTable;
@@ -45,7 +44,7 @@ public final class WalPartitionLog implements PartitionLog {
 
     private final StoreContext context;
     private final StoreJournal journal;
-    private final RepairScheduler repairs;
+    private final PartitionContext shared;
     private final LogState log;
     private final PartitionId partitionId;
     private final ProducerTracker producers;
@@ -54,17 +53,17 @@ public final class WalPartitionLog implements PartitionLog {
     private final BackgroundReads reads;
     private final LogRewriter rewriter;
 
-    public WalPartitionLog(StoreContext context, StoreJournal journal, RepairScheduler repairs, LogState log) {
-        this.context = context;
-        this.journal = journal;
-        this.repairs = repairs;
+    public WalPartitionLog(PartitionContext shared, LogState log) {
+        this.shared = shared;
+        context = shared.store();
+        journal = shared.journal();
         this.log = log;
         partitionId = log.getPartitionId();
         transactions = new TransactionIndex(context, journal, log);
         producers = new ProducerTracker(context, journal.getState(), log, damage -> journal.reportDamage(log, damage));
         durability = new DurabilityTracker(journal.getWal(), log);
-        reads = new BackgroundReads(context, journal, repairs, log);
-        rewriter = new LogRewriter(context, journal, repairs, log, producers, durability);
+        reads = new BackgroundReads(shared, log);
+        rewriter = new LogRewriter(shared, log, producers, durability);
     }
 
     @Override
@@ -100,7 +99,7 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public LogCompaction getCompaction() {
-        return new CompactedLog(context, journal, repairs, log, this);
+        return new CompactedLog(context, journal, shared.repairs(), log, this);
     }
 
     @Override
@@ -246,7 +245,7 @@ public final class WalPartitionLog implements PartitionLog {
                 getHighWatermark(),
                 partitionId);
         applyEntry(new WalEntry.AdvanceLogStart(partitionId, offset, getHighWatermark()));
-        journal.getExpiry().reviewLog(log);
+        shared.expiry().reviewLog(log);
     }
 
     @Override
@@ -256,7 +255,7 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public boolean isLogStartInUse() {
-        return journal.getExports().isLogStartInUse(log);
+        return shared.exports().isLogStartInUse(log);
     }
 
     @Override
@@ -327,18 +326,17 @@ public final class WalPartitionLog implements PartitionLog {
     @Override
     public void createSnapshot(Consumer<@Nullable LogSnapshot> callback) {
         // An export would read the whole backlog in one task, during which no file can be deleted.
-        if (log.isDeleted() || journal.getExpiry().hasBacklog(log)) {
-            journal.getExports().holdLogStart(log);
+        if (log.isDeleted() || shared.expiry().hasBacklog(log)) {
+            shared.exports().holdLogStart(log);
             context.loop().execute(() -> callback.accept(null));
             return;
         }
-        journal.getExports()
-                .exportSnapshot(log, getLogStartOffset(), copy -> callback.accept(copy.snapshot()), damage -> {
-                    if (damage != null) {
-                        journal.reportDamage(log, damage);
-                    }
-                    callback.accept(null);
-                });
+        shared.exports().exportSnapshot(log, getLogStartOffset(), copy -> callback.accept(copy.snapshot()), damage -> {
+            if (damage != null) {
+                journal.reportDamage(log, damage);
+            }
+            callback.accept(null);
+        });
     }
 
     @Override
@@ -353,7 +351,8 @@ public final class WalPartitionLog implements PartitionLog {
             RepairSource source,
             BooleanSupplier canceled,
             Consumer<@Nullable LogSnapshot> callback) {
-        new SnapshotDownload(context, journal, log, source, canceled).downloadFile(snapshot, callback);
+        new SnapshotDownload(context, shared.producerFiles(), shared.diskSpace(), log, source, canceled)
+                .downloadFile(snapshot, callback);
     }
 
     @Override

@@ -25,7 +25,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what is intact of this store's logs, for its own repairs and those of other replicas. State thread only. */
-public record LocalRepairSource(StoreContext context, StoreJournal journal, RepairScheduler repairs)
+public record LocalRepairSource(
+        StoreContext context, StoreJournal journal, RepairScheduler repairs, SnapshotExports exports)
         implements RepairSource {
     @Override
     public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
@@ -94,7 +95,7 @@ public record LocalRepairSource(StoreContext context, StoreJournal journal, Repa
             deliverResult(SnapshotCopy.UNAVAILABLE, callback);
             return;
         }
-        journal.getExports().exportSnapshot(log, offset, copy -> callback.accept(copy), damage -> {
+        exports.exportSnapshot(log, offset, copy -> callback.accept(copy), damage -> {
             if (damage == null) {
                 callback.accept(null);
                 return;
@@ -109,7 +110,7 @@ public record LocalRepairSource(StoreContext context, StoreJournal journal, Repa
 
     @Override
     public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-        journal.getExports().readBlocks(request, callback);
+        exports.readBlocks(request, callback);
     }
 
     private static boolean holdsSameBatch(LogState log, RangeRequest request) {

@@ -241,7 +241,7 @@ final class LogRepair {
                         : Math.max(offset, log.getHighWatermark());
                 context.journal().applyEntry(new WalEntry.AdvanceLogStart(log.getPartitionId(), offset, highWatermark));
                 context.journal().getCheckpointer().requestCleanup();
-                context.journal().getExpiry().reviewLog(log);
+                context.expiry().reviewLog(log);
                 return true;
             }
         }
@@ -317,7 +317,7 @@ final class LogRepair {
     private void completeRepair(@Nullable LogSnapshot prefix) {
         boolean hasResult = !isCanceled() && (prefix != null || !batches.isEmpty());
         if (!hasResult && prefix != null) {
-            context.journal().getProducerFiles().deleteFile(log.getPartitionId(), prefix.producerFile());
+            context.producerFiles().deleteFile(log.getPartitionId(), prefix.producerFile());
         }
         callback.accept(hasResult ? LogReplacement.createFrom(batches, prefix) : null);
     }

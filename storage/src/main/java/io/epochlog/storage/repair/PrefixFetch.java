@@ -106,7 +106,13 @@ final class PrefixFetch {
             onSuccess.accept(offer.snapshot());
             return;
         }
-        new SnapshotDownload(context.store(), context.journal(), log, offer.source(), this::isCanceled)
+        new SnapshotDownload(
+                        context.store(),
+                        context.producerFiles(),
+                        context.diskSpace(),
+                        log,
+                        offer.source(),
+                        this::isCanceled)
                 .downloadFile(offer.snapshot(), snapshot -> {
                     if (snapshot == null) {
                         onFailure.run();
@@ -169,7 +175,7 @@ final class PrefixFetch {
             return;
         }
         SnapshotCapture capture = new SnapshotCapture(log);
-        ProducerFiles files = context.journal().getProducerFiles();
+        ProducerFiles files = context.producerFiles();
         files.writeInBackground(
                 log.getPartitionId(),
                 (reader, writer) -> capture.rewindSnapshot(reader, writer, later),
@@ -181,8 +187,7 @@ final class PrefixFetch {
 
     private void salvageLocalState(boolean omitsLostEntries) {
         ProducerStateSalvage salvage = new ProducerStateSalvage(log, omitsLostEntries);
-        context.journal()
-                .getProducerFiles()
+        context.producerFiles()
                 .writeInBackground(
                         log.getPartitionId(),
                         salvage::createSnapshot,

@@ -4,6 +4,10 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
 import io.epochlog.storage.api.RepairPeers;
+import io.epochlog.storage.api.RepairSource;
+import io.epochlog.storage.checkpoint.DiskSpaceMonitor;
+import io.epochlog.storage.checkpoint.ProducerFiles;
+import io.epochlog.storage.checkpoint.SegmentExpiry;
 import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.common.OffsetRange;
@@ -33,6 +37,9 @@ public final class RepairScheduler {
 
     private final StoreContext store;
     private final StoreJournal journal;
+    private final ProducerFiles producerFiles;
+    private final DiskSpaceMonitor diskSpace;
+    private final SegmentExpiry expiry;
     private final Map<LogState, LogDamage> damageByLog = new LinkedHashMap<>();
     private @Nullable RepairContext context;
     private Runnable changeListener = () -> {};
@@ -45,16 +52,24 @@ public final class RepairScheduler {
     /** When each replacement that waits for a checkpoint was requested, oldest first. */
     private final Deque<Long> replacementTimesMs = new ArrayDeque<>();
 
-    public RepairScheduler(StoreContext store, StoreJournal journal) {
+    public RepairScheduler(
+            StoreContext store,
+            StoreJournal journal,
+            ProducerFiles producerFiles,
+            DiskSpaceMonitor diskSpace,
+            SegmentExpiry expiry) {
         this.store = store;
         this.journal = journal;
+        this.producerFiles = producerFiles;
+        this.diskSpace = diskSpace;
+        this.expiry = expiry;
     }
 
     /** Begins to repair. {@code listener} runs whenever the marks have changed. */
-    public void startRepairs(RepairPeers peers, Runnable listener) {
-        context = new RepairContext(store, journal, new LocalRepairSource(store, journal, this), peers);
+    public void startRepairs(RepairSource localSource, RepairPeers peers, Runnable listener) {
+        context = new RepairContext(store, journal, producerFiles, diskSpace, expiry, localSource, peers);
         changeListener = listener;
-        journal.getExpiry().setEvidenceRepairCondition(this::canRepairEvidence);
+        expiry.setEvidenceRepairCondition(this::canRepairEvidence);
         scheduleReview(0);
     }
 
@@ -62,7 +77,7 @@ public final class RepairScheduler {
     public boolean canRepairEvidence() {
         return context != null
                 && journal.getState().getFeatureVersion() >= FeatureVersion.V3
-                && !journal.getDiskSpace().isDiskFull();
+                && !diskSpace.isDiskFull();
     }
 
     /** Marks the range that {@code finding} names. A finding without a range concerns a producer snapshot. */
@@ -237,9 +252,7 @@ public final class RepairScheduler {
     private void startRepair(RepairContext repairContext, LogState log, LogDamage damage) {
         List<Integer> brokerIds = repairContext.peers().listLivePeers(log.getPartitionId());
         // A replacement that does not fit would block the checkpoints that free space.
-        if (brokerIds == null
-                || !journal.isRangeRepairEnabled()
-                || journal.getDiskSpace().isDiskFull()) {
+        if (brokerIds == null || !journal.isRangeRepairEnabled() || diskSpace.isDiskFull()) {
             damage.scheduleRepair(store.loop().getMonotonicMs(), false);
             return;
         }
@@ -319,9 +332,8 @@ public final class RepairScheduler {
             endRepair(log, damage, true);
         });
         if (replacement.prefix() != null) {
-            journal.getProducerFiles()
-                    .deleteFileIfUnused(
-                            log.getPartitionId(), replacement.prefix().producerFile());
+            producerFiles.deleteFileIfUnused(
+                    log.getPartitionId(), replacement.prefix().producerFile());
         }
     }
 

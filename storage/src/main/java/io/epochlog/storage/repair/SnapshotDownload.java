@@ -3,8 +3,8 @@ package io.epochlog.storage.repair;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.api.ProducerBlocksRequest;
 import io.epochlog.storage.api.RepairSource;
+import io.epochlog.storage.checkpoint.DiskSpaceMonitor;
 import io.epochlog.storage.checkpoint.ProducerFiles;
-import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.log.LogState;
@@ -29,15 +29,24 @@ public final class SnapshotDownload {
     private static final int MAX_ATTEMPTS_PER_PART = 3;
 
     private final StoreContext context;
-    private final StoreJournal journal;
+
+    private final ProducerFiles producerFiles;
+    private final DiskSpaceMonitor diskSpace;
     private final PartitionId partitionId;
     private final RepairSource source;
     private final BooleanSupplier canceled;
 
     public SnapshotDownload(
-            StoreContext context, StoreJournal journal, LogState log, RepairSource source, BooleanSupplier canceled) {
+            StoreContext context,
+            ProducerFiles producerFiles,
+            DiskSpaceMonitor diskSpace,
+            LogState log,
+            RepairSource source,
+            BooleanSupplier canceled) {
         this.context = context;
-        this.journal = journal;
+
+        this.producerFiles = producerFiles;
+        this.diskSpace = diskSpace;
         this.source = source;
         this.canceled = () -> log.isDeleted() || canceled.getAsBoolean();
         partitionId = log.getPartitionId();
@@ -52,8 +61,8 @@ public final class SnapshotDownload {
     }
 
     private final class Transfer {
-        private final ProducerFiles files = journal.getProducerFiles();
-        private final ProducerRunWriter writer = files.createWriter(partitionId);
+
+        private final ProducerRunWriter writer = producerFiles.createWriter(partitionId);
         private final ProducerRun remoteFile;
         private final ProducerRun localFile;
         private final Consumer<@Nullable ProducerRun> callback;
@@ -61,7 +70,7 @@ public final class SnapshotDownload {
         Transfer(ProducerRun remoteFile, Consumer<@Nullable ProducerRun> callback) {
             this.remoteFile = remoteFile;
             this.callback = callback;
-            localFile = remoteFile.withFileId(files.allocateFileId());
+            localFile = remoteFile.withFileId(producerFiles.allocateFileId());
         }
 
         void requestPart(int firstIndex, int attemptCount) {
@@ -69,7 +78,7 @@ public final class SnapshotDownload {
             if (canceled.getAsBoolean()
                     || attemptCount > MAX_ATTEMPTS_PER_PART
                     || !writer.getPolicy().allowsSeveralRuns()
-                    || journal.getDiskSpace().isReserveExhausted()) {
+                    || diskSpace.isReserveExhausted()) {
                 abortTransfer();
             } else if (firstIndex == localFile.blockCount()) {
                 callback.accept(localFile);
@@ -96,7 +105,7 @@ public final class SnapshotDownload {
                 int length = count * ProducerBlocks.BLOCK_BYTES;
                 writer.writeBlocks(localFile.fileId(), firstIndex, blocks.slice(blocks.position(), length));
                 if (firstIndex + count == localFile.blockCount()) {
-                    files.syncFile(localFile.getPath(partitionId));
+                    producerFiles.syncFile(localFile.getPath(partitionId));
                 }
                 context.metrics().downloadedProducerBytes.add(length);
                 context.loop().execute(() -> requestPart(firstIndex + count, 1));
@@ -107,7 +116,7 @@ public final class SnapshotDownload {
         }
 
         private void abortTransfer() {
-            files.deleteFile(partitionId, localFile);
+            producerFiles.deleteFile(partitionId, localFile);
             context.loop().scheduleMs(context.settings().retryDelayMs(), () -> callback.accept(null));
         }
     }

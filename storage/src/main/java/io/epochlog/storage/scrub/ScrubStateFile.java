@@ -7,6 +7,8 @@ import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.repair.ScrubState;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +22,7 @@ final class ScrubStateFile {
     private final StoreContext context;
     private final StoreJournal journal;
     private final Supplier<ScrubState> stateSource;
+    private final List<Runnable> savedCallbacks = new ArrayList<>();
     private boolean saving;
     private boolean changed;
 
@@ -41,6 +44,11 @@ final class ScrubStateFile {
 
     boolean isSaved() {
         return !saving;
+    }
+
+    /** Runs {@code callback} after the pending write. A later change can have started another. */
+    void awaitSave(Runnable callback) {
+        savedCallbacks.add(callback);
     }
 
     void requestSave() {
@@ -66,6 +74,9 @@ final class ScrubStateFile {
                     if (changed) {
                         requestSave();
                     }
+                    List<Runnable> callbacks = List.copyOf(savedCallbacks);
+                    savedCallbacks.clear();
+                    callbacks.forEach(Runnable::run);
                 });
     }
 }

@@ -5,20 +5,16 @@ import io.epochlog.runtime.Metrics;
 import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.common.OffsetRange;
-import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.common.ScrubSettings;
-import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.reader.SegmentInspector;
 import io.epochlog.storage.repair.RepairScheduler;
 import io.epochlog.storage.repair.ScrubState;
-import io.epochlog.storage.segment.Segment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * R14: reads every segment and producer snapshot once per interval, so that damage is repaired before a second copy fails.
- * It has one read in progress, at the lowest priority. Confined to the state thread.
+ * It submits one log at a time, and paces its reads. Confined to the state thread.
  */
 public final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -43,6 +39,7 @@ public final class Scrubber {
     private final StoreContext context;
     private final StoreJournal journal;
     private final RepairScheduler repairs;
+    private final VerificationQueue queue;
     private final ScrubSettings settings;
     private final ScrubStateFile file;
     private final Metrics.Counter scrubbedBytes;
@@ -63,11 +60,13 @@ public final class Scrubber {
             StoreContext context,
             StoreJournal journal,
             RepairScheduler repairs,
+            VerificationQueue queue,
             ScrubSettings settings,
             Metrics metrics) {
         this.context = context;
         this.journal = journal;
         this.repairs = repairs;
+        this.queue = queue;
         this.settings = settings;
         file = new ScrubStateFile(
                 context,
@@ -100,8 +99,13 @@ public final class Scrubber {
         context.loop().scheduleMs(POLL_INTERVAL_MS, this::runStep);
     }
 
-    public boolean isStateSaved() {
+    boolean isStateSaved() {
         return file.isSaved();
+    }
+
+    /** See {@link ScrubStateFile#awaitSave}. */
+    void awaitSavedState(Runnable callback) {
+        file.awaitSave(callback);
     }
 
     public void requestSave() {
@@ -129,22 +133,27 @@ public final class Scrubber {
             startPassIfDue();
             return;
         }
-        if (context.loop().getMonotonicMs() >= nextSaveMs) {
-            nextSaveMs = context.loop().getMonotonicMs() + SAVE_INTERVAL_MS;
-            storeBytes = sumLogSizes();
-            file.requestSave();
-        }
+        saveStateIfDue();
         LogState log = journal.getState().findLog(current.partitionId());
         if (log == null) {
             selectNextLog();
             return;
         }
-        long offset = Math.max(
-                current.range().startOffset(), log.getStoredLog().start().offset());
-        if (offset < Math.min(current.range().endOffset(), log.getStoredLog().getEndOffset())) {
-            verifyChunks(log, new OffsetRange(offset, current.range().endOffset()));
-        } else {
-            verifySnapshots(log);
+        queue.submitCheck(
+                log,
+                VerificationPriority.SCRUB,
+                check -> {
+                    PacedScan scan = new PacedScan(check, current.range().endOffset());
+                    check.verifyRanges(List.of(current.range()), scan, () -> check.verifyProducerFiles(scan));
+                },
+                this::selectNextLog);
+    }
+
+    private void saveStateIfDue() {
+        if (context.loop().getMonotonicMs() >= nextSaveMs) {
+            nextSaveMs = context.loop().getMonotonicMs() + SAVE_INTERVAL_MS;
+            storeBytes = sumLogSizes();
+            file.requestSave();
         }
     }
 
@@ -177,59 +186,15 @@ public final class Scrubber {
                     partitionId,
                     new OffsetRange(0, log == null ? 0 : log.getStoredLog().getEndOffset()));
         }
-        scheduleStep(0);
+        scheduleAfterRead(0, this::runStep);
     }
 
-    private void verifyChunks(LogState log, OffsetRange range) {
-        long generation = log.getGeneration();
-        List<EpochEntry> batchEpochs = log.getStoredLog().batchEpochs();
-        Segment segment =
-                log.getStoredLog().listSegmentsFrom(range.startOffset()).getFirst();
-        LongConsumer cursorUpdate = offset ->
-                cursor = new ScrubState.Cursor(log.getPartitionId(), new OffsetRange(offset, range.endOffset()));
-        context.readInBackground(
-                log.getPartitionId(),
-                ReadPriority.SCRUB,
-                reader -> new SegmentInspector(reader, log.getPartitionId(), segment, batchEpochs)
-                        .verifyChunks(range.startOffset()),
-                intact -> {
-                    cursorUpdate.accept(intact.endOffset());
-                    passBytes += intact.sizeBytes();
-                    scrubbedBytes.add(intact.sizeBytes());
-                    scheduleStep(intact.sizeBytes());
-                },
-                damage -> {
-                    reportDamage(log, generation, damage);
-                    cursorUpdate.accept(
-                            Objects.requireNonNull(damage.getRange()).endOffset());
-                    scheduleStep(0);
-                },
-                () -> scheduleStep(SegmentInspector.READ_BYTES));
-    }
-
-    private void verifySnapshots(LogState log) {
-        new ProducerFileCheck(
-                        context,
-                        journal,
-                        log,
-                        ReadPriority.SCRUB,
-                        this::selectNextLog,
-                        () -> scheduleStep(SegmentInspector.READ_BYTES))
-                .verifyFiles();
-    }
-
-    private void reportDamage(LogState log, long generation, DamagedDataException damage) {
-        if (generation == log.getGeneration()) {
-            journal.reportDamage(log, damage);
-        }
-    }
-
-    /** Schedules the next step for when {@code readBytes} are paid for. The time that reads take counts toward it. */
-    private void scheduleStep(long readBytes) {
+    /** Schedules {@code nextStep} for when {@code readBytes} are paid for. The time that reads take counts toward it. */
+    private void scheduleAfterRead(long readBytes, Runnable nextStep) {
         long nowMs = context.loop().getMonotonicMs();
         double bytesPerMs = Math.max(MIN_BYTES_PER_MS, storeBytes / (PACED_INTERVAL_SHARE * settings.intervalMs()));
         nextReadMs = Math.max(nextReadMs, (double) (nowMs - POLL_INTERVAL_MS)) + readBytes / bytesPerMs;
-        context.loop().scheduleMs(Math.max(1, (long) nextReadMs - nowMs), this::runStep);
+        context.loop().scheduleMs(Math.max(1, (long) nextReadMs - nowMs), nextStep);
     }
 
     private Stream<PartitionId> streamPartitionIds() {
@@ -242,5 +207,42 @@ public final class Scrubber {
         return journal.getState().getLogs().stream()
                 .mapToLong(LogState::getSizeBytes)
                 .sum();
+    }
+
+    /** Advances the cursor through one log, and delays each read. */
+    private final class PacedScan implements LogCheck.RangeListener {
+        private final LogCheck check;
+        private final long endOffset;
+
+        PacedScan(LogCheck check, long endOffset) {
+            this.check = check;
+            this.endOffset = endOffset;
+        }
+
+        @Override
+        public void handleIntactChunks(SegmentInspector.IntactChunks chunks, Runnable continuation) {
+            passBytes += chunks.sizeBytes();
+            scrubbedBytes.add(chunks.sizeBytes());
+            advanceCursor(chunks.endOffset(), chunks.sizeBytes(), continuation);
+        }
+
+        @Override
+        public void handleDamage(DamagedDataException damage, Runnable continuation) {
+            check.reportDamage(damage);
+            advanceCursor(Objects.requireNonNull(damage.getRange()).endOffset(), 0, continuation);
+        }
+
+        @Override
+        public void handleTransientFailure(Runnable continuation) {
+            scheduleAfterRead(SegmentInspector.READ_BYTES, continuation);
+        }
+
+        private void advanceCursor(long offset, long readBytes, Runnable continuation) {
+            cursor = new ScrubState.Cursor(check.log().getPartitionId(), new OffsetRange(offset, endOffset));
+            scheduleAfterRead(readBytes, () -> {
+                saveStateIfDue();
+                continuation.run();
+            });
+        }
     }
 }

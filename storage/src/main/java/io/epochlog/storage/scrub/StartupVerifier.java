@@ -2,16 +2,17 @@ package io.epochlog.storage.scrub;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.storage.checkpoint.StoreJournal;
+import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.segment.Segment;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +20,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Schedules the {@link LogFileCheck}s of the logs that had files at start-up. Each gets a check of its newest files and of its
+ * Submits the checks of the logs that had files at start-up. Each gets a check of its newest files and of its
  * {@link VerificationMarker changed} segments and extents, and at most one full check: if one of those fails, if the directory is a {@link
  * CopyMarker copy}, or on request. Confined to the state thread.
  */
 public final class StartupVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(StartupVerifier.class);
-    private static final int MAX_NEWEST_FILE_CHECK_COUNT = 16;
-    private static final int MAX_FULL_CHECK_COUNT = 2;
+
     private static final long ALL_CHECKS_TIMEOUT_MS = 500;
-    private static final long POLL_INTERVAL_MS = 10;
+
+    /** Lets the other replicas of one metadata change request their checks. */
+    private static final long ALL_CHECKS_DELAY_MS = 10;
 
     /**
      * A change of a segment's inode can also be a chown, on every broker. So after this time its check continues in the
@@ -41,14 +43,10 @@ public final class StartupVerifier {
     private final StoreContext context;
     private final StoreJournal journal;
     private final Map<PartitionId, Progress> progressByPartition = new HashMap<>();
-    private final CheckQueue newestFileChecks = new CheckQueue(MAX_NEWEST_FILE_CHECK_COUNT);
-    private final CheckQueue changedSegmentChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
-    private final CheckQueue fullChecks = new CheckQueue(MAX_FULL_CHECK_COUNT);
-
+    private final VerificationQueue queue;
     private final ChangedExtentSearch extentSearch;
-    private BooleanSupplier findingsSaved = () -> true;
+    private @Nullable Scrubber scrubber;
     private boolean started;
-    private boolean renewalScheduled;
 
     private static final class Progress {
         int pendingCheckCount;
@@ -68,10 +66,15 @@ public final class StartupVerifier {
         }
     }
 
-    public StartupVerifier(StoreContext context, StoreJournal journal, VerificationMarker.VerifiedTimes verifiedTimes)
+    public StartupVerifier(
+            StoreContext context,
+            StoreJournal journal,
+            VerificationQueue queue,
+            VerificationMarker.VerifiedTimes verifiedTimes)
             throws IOException {
         this.context = context;
         this.journal = journal;
+        this.queue = queue;
         extentSearch = new ChangedExtentSearch(context, journal.getState(), verifiedTimes.extentTimeMs());
         extentSearch.awaitResult(_ -> journal.getCheckpointer().enableCleanup());
         List<String> walNames = context.disk().listDirectory(DataDirectory.WAL);
@@ -87,51 +90,48 @@ public final class StartupVerifier {
                 if (copied) {
                     requestFullCheck(log);
                 } else {
-                    newestFileChecks.addCheck(
-                            log, progress, check -> check.checkNewestFiles(() -> requestFullCheck(log)));
-                    newestFileChecks.addCheck(
+                    submitCheck(log, progress, VerificationPriority.STARTUP, this::checkNewestFiles);
+                    submitCheck(
                             log,
                             progress,
-                            check -> check.findChangedSegments(
-                                    verifiedTimes.segmentTimeMs(),
-                                    segments -> requestSegmentCheck(log, progress, segments)));
+                            VerificationPriority.STARTUP,
+                            check -> findChangedSegments(check, progress, verifiedTimes.segmentTimeMs()));
                 }
             }
         }
     }
 
-    /** {@code condition} states whether all reported damage is in the {@link ScrubStateFile}. */
-    public void setFindingsSavedCondition(BooleanSupplier condition) {
-        findingsSaved = condition;
+    /** The markers stay until {@code scrubber} has saved all reported damage. */
+    public void setScrubber(Scrubber scrubber) {
+        this.scrubber = scrubber;
     }
 
     public void startDueChecks() {
-        started = true;
-        newestFileChecks.startDueChecks();
-        changedSegmentChecks.startDueChecks();
-        fullChecks.startDueChecks();
-        if (!renewalScheduled) {
-            renewalScheduled = true;
+        if (!started) {
+            started = true;
+            queue.enableBlockingChecks();
             renewMarkerAfterChecks();
         }
     }
 
-    /** The markers stay until all checks are complete and their findings are durable, so that an earlier crash repeats them. */
-    private void renewMarkerAfterChecks() {
-        if (newestFileChecks.runningCount + changedSegmentChecks.runningCount + fullChecks.runningCount > 0
-                || !findingsSaved.getAsBoolean()) {
-            context.loop().scheduleMs(POLL_INTERVAL_MS, this::renewMarkerAfterChecks);
-        } else {
-            context.threads().getMaintenanceThread().execute(this::renewMarker);
-        }
+    /**
+     * Checks that each segment has its whole file and its extents, one log at a time. The scrub would take up to two weeks to notice
+     * a directory that was restored or copied incompletely.
+     */
+    public void scheduleMissingFileChecks() {
+        List<LogState> logs = List.copyOf(journal.getState().getLogs());
+        context.loop()
+                .scheduleMs(
+                        context.settings().checkpointDelayMs(),
+                        () -> logs.forEach(log -> queue.submitCheck(
+                                log, VerificationPriority.MISSING_FILES, this::findMissingFiles, () -> {})));
     }
 
     public void requestFullCheck(LogState log) {
         Progress progress = progressByPartition.get(log.getPartitionId());
         if (progress != null && !progress.fullCheckRequested) {
             progress.fullCheckRequested = true;
-            fullChecks.addCheck(log, progress, LogFileCheck::checkAllFiles);
-            fullChecks.startDueChecks();
+            submitCheck(log, progress, VerificationPriority.FULL_CHECK, check -> new FullCheck(check).verifyFiles());
         }
     }
 
@@ -168,20 +168,101 @@ public final class StartupVerifier {
     public void awaitAllChecks(Runnable callback) {
         if (progressByPartition.isEmpty()) {
             callback.run();
-        } else {
-            pollChecks(context.loop().getMonotonicMs() + ALL_CHECKS_TIMEOUT_MS, callback);
+            return;
         }
+        Progress waiter = new Progress();
+        waiter.callback = callback;
+        context.loop().scheduleMs(ALL_CHECKS_TIMEOUT_MS, waiter::runCallback);
+        context.loop()
+                .scheduleMs(
+                        ALL_CHECKS_DELAY_MS,
+                        () -> queue.awaitIdle(
+                                Set.of(VerificationPriority.STARTUP, VerificationPriority.FULL_CHECK),
+                                waiter::runCallback));
     }
 
-    private void pollChecks(long deadlineMs, Runnable callback) {
-        context.loop().scheduleMs(POLL_INTERVAL_MS, () -> {
-            if (newestFileChecks.runningCount + fullChecks.runningCount > 0
-                    && context.loop().getMonotonicMs() < deadlineMs) {
-                pollChecks(deadlineMs, callback);
-            } else {
-                callback.run();
+    private void submitCheck(
+            LogState log, Progress progress, VerificationPriority priority, Consumer<LogCheck> firstStep) {
+        progress.pendingCheckCount++;
+        queue.submitCheck(log, priority, firstStep, () -> {
+            if (--progress.pendingCheckCount == 0) {
+                progress.runCallback();
             }
         });
+    }
+
+    private void checkNewestFiles(LogCheck check) {
+        check.inspectLog(LogInspector::verifyNewestFiles, _ -> check.completeCheck(), () -> escalateCheck(check));
+    }
+
+    /** Leaves the damage to a full check, which reports it. */
+    private void escalateCheck(LogCheck check) {
+        requestFullCheck(check.log());
+        check.completeCheck();
+    }
+
+    private void findChangedSegments(LogCheck check, Progress progress, long manifestTimeMs) {
+        List<Segment> allSegments = check.log().getStoredLog().segments();
+        Consumer<List<Segment>> completion = segments -> {
+            requestSegmentCheck(check.log(), progress, segments);
+            check.completeCheck();
+        };
+        check.inspectLog(
+                inspector -> inspector.listChangedSegments(manifestTimeMs),
+                completion,
+                () -> completion.accept(allSegments));
+    }
+
+    private void checkChangedFiles(LogCheck check, List<Segment> segments, NavigableSet<Long> extentIds) {
+        if (check.log().isDeleted() || (segments.isEmpty() && extentIds.isEmpty())) {
+            check.completeCheck();
+            return;
+        }
+        check.inspectLog(
+                inspector -> inspector.listChangedRanges(segments, extentIds),
+                ranges -> check.verifyRanges(ranges, (_, _) -> escalateCheck(check), check::completeCheck),
+                () -> escalateCheck(check));
+    }
+
+    private void findMissingFiles(LogCheck check) {
+        LogState log = check.log();
+        long generation = log.getGeneration();
+        if (!log.hasStoredSegments()) {
+            check.completeCheck();
+            return;
+        }
+        check.inspectLog(
+                LogInspector::listIncompleteSegments,
+                findings -> {
+                    for (LogInspector.IncompleteSegment finding : findings) {
+                        Segment segment = finding.segment();
+                        if (!finding.missing()) {
+                            requestFullCheck(log);
+                        } else if (generation == log.getGeneration()) {
+                            check.reportDamage(new DamagedDataException(
+                                            "path=" + segment.getPath(log.getPartitionId()) + " is missing")
+                                    .locateIn(segment.getOffsetRange(), 0, Long.MAX_VALUE));
+                        }
+                    }
+                    check.completeCheck();
+                },
+                check::completeCheck);
+    }
+
+    /** The markers stay until all checks are complete and their findings are durable, so that an earlier crash repeats them. */
+    private void renewMarkerAfterChecks() {
+        queue.awaitIdle(
+                Set.of(
+                        VerificationPriority.STARTUP,
+                        VerificationPriority.CHANGED_FILES,
+                        VerificationPriority.FULL_CHECK),
+                () -> {
+                    if (scrubber == null || scrubber.isStateSaved()) {
+                        context.threads().getMaintenanceThread().execute(this::renewMarker);
+                    } else {
+                        scrubber.awaitSavedState(this::renewMarkerAfterChecks);
+                    }
+                });
     }
 
     private void renewMarker() {
@@ -197,11 +278,11 @@ public final class StartupVerifier {
         boolean checksExtents = extentSearch.mayFindChanges()
                 && log.getStoredLog().segments().stream().anyMatch(Segment::hasExtents);
         if ((checksExtents || !segments.isEmpty()) && !progress.fullCheckRequested) {
-            changedSegmentChecks.addCheck(
+            submitCheck(
                     log,
                     progress,
-                    check -> extentSearch.awaitResult(
-                            extentIds -> check.checkChangedFiles(segments, extentIds, () -> requestFullCheck(log))));
+                    VerificationPriority.CHANGED_FILES,
+                    check -> extentSearch.awaitResult(extentIds -> checkChangedFiles(check, segments, extentIds)));
             context.loop().scheduleMs(CHANGED_SEGMENTS_TIMEOUT_MS, () -> releaseIfRequired(progress));
         }
     }
@@ -214,36 +295,5 @@ public final class StartupVerifier {
             progress.runCallback();
         }
         context.loop().scheduleMs(REQUIRED_POLL_INTERVAL_MS, () -> releaseIfRequired(progress));
-    }
-
-    private final class CheckQueue {
-        private final int maxRunningCount;
-        private final Deque<Runnable> waitingChecks = new ArrayDeque<>();
-        private int runningCount;
-
-        CheckQueue(int maxRunningCount) {
-            this.maxRunningCount = maxRunningCount;
-        }
-
-        void addCheck(LogState log, Progress progress, Consumer<LogFileCheck> check) {
-            progress.pendingCheckCount++;
-            waitingChecks.add(() -> check.accept(new LogFileCheck(
-                    context, journal, log, () -> context.loop().execute(() -> completeCheck(progress)))));
-        }
-
-        void startDueChecks() {
-            while (started && runningCount < maxRunningCount && !waitingChecks.isEmpty()) {
-                runningCount++;
-                waitingChecks.removeFirst().run();
-            }
-        }
-
-        private void completeCheck(Progress progress) {
-            runningCount--;
-            StartupVerifier.this.startDueChecks();
-            if (--progress.pendingCheckCount == 0) {
-                progress.runCallback();
-            }
-        }
     }
 }

@@ -7,7 +7,7 @@ import io.epochlog.storage.ReplicatedStores;
 import io.epochlog.storage.StoreFixture;
 import io.epochlog.storage.TestBatches;
 import io.epochlog.storage.api.PartitionLog;
-import io.epochlog.storage.checkpoint.ProducerFiles;
+import io.epochlog.storage.checkpoint.FileIdAllocator;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.producer.ProducerEntry;
@@ -179,7 +179,7 @@ class ProducerSnapshotTest {
                 fixture.forceCheckpoint();
                 fixture.waitUntil(() -> true);
                 assertThat(loadStoredLog(fixture).listProducerFiles())
-                        .anyMatch(run -> run.fileId() >= ProducerFiles.MIN_FILE_ID && !initialRuns.contains(run));
+                        .anyMatch(run -> run.fileId() >= FileIdAllocator.MIN_FILE_ID && !initialRuns.contains(run));
                 return;
             } catch (StoreFixture.ProcessStoppedException e) {
                 fixture.openStore();

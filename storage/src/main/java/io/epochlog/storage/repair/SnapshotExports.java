@@ -1,8 +1,11 @@
-package io.epochlog.storage.checkpoint;
+package io.epochlog.storage.repair;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.storage.api.ProducerBlocksRequest;
 import io.epochlog.storage.api.SnapshotCopy;
+import io.epochlog.storage.checkpoint.DiskSpaceMonitor;
+import io.epochlog.storage.checkpoint.ProducerFiles;
+import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.executor.StoreContext;
@@ -37,6 +40,8 @@ public final class SnapshotExports {
 
     private final StoreContext context;
     private final StoreJournal journal;
+    private final ProducerFiles producerFiles;
+    private final DiskSpaceMonitor diskSpace;
     private final Map<Key, Export> exports = new LinkedHashMap<>();
 
     private record Key(LogState log, long generation, long offset) {}
@@ -56,9 +61,12 @@ public final class SnapshotExports {
         long lastUseMs;
     }
 
-    public SnapshotExports(StoreContext context, StoreJournal journal) {
+    public SnapshotExports(
+            StoreContext context, StoreJournal journal, ProducerFiles producerFiles, DiskSpaceMonitor diskSpace) {
         this.context = context;
         this.journal = journal;
+        this.producerFiles = producerFiles;
+        this.diskSpace = diskSpace;
     }
 
     /**
@@ -100,7 +108,7 @@ public final class SnapshotExports {
                 exports.isEmpty() ? null : exports.get(new Key(log, log.getGeneration(), log.getLogStartOffset()));
         return export != null
                 && context.loop().getMonotonicMs() - export.startMs < MAX_RETENTION_DELAY_MS
-                && !journal.getDiskSpace().isDiskFull();
+                && !diskSpace.isDiskFull();
     }
 
     /** Implements {@link RepairSource#readProducerBlocks}. */
@@ -153,7 +161,7 @@ public final class SnapshotExports {
         long totalBytes = exports.values().stream()
                 .mapToLong(other -> other.estimatedBytes)
                 .sum();
-        if (!journal.getDiskSpace().hasCatchUpSpace(totalBytes)
+        if (!diskSpace.hasCatchUpSpace(totalBytes)
                 && key.log().getStoredLog().startProducers().runs().stream().anyMatch(policy::isLarge)) {
             // The file could use up the reserve, which elections and retention need.
             context.loop().execute(() -> completeExport(key, export, null, null));
@@ -161,16 +169,15 @@ public final class SnapshotExports {
         }
         SnapshotCapture capture = new SnapshotCapture(key.log(), key.offset());
         capture.copyUnflushedBatches(key.log(), journal.getCache().getView());
-        journal.getProducerFiles()
-                .writeInBackground(
-                        key.log().getPartitionId(),
-                        capture::createSnapshot,
-                        LogSnapshot::producerFile,
-                        snapshot -> {
-                            export.evidenceDamaged = capture.isEvidenceDamaged();
-                            completeExport(key, export, snapshot, null);
-                        },
-                        damage -> completeExport(key, export, null, damage));
+        producerFiles.writeInBackground(
+                key.log().getPartitionId(),
+                capture::createSnapshot,
+                LogSnapshot::producerFile,
+                snapshot -> {
+                    export.evidenceDamaged = capture.isEvidenceDamaged();
+                    completeExport(key, export, snapshot, null);
+                },
+                damage -> completeExport(key, export, null, damage));
     }
 
     /** An export writes intermediate runs, and then merges them into its file. */
@@ -221,7 +228,7 @@ public final class SnapshotExports {
 
     private void removeExport(Key key, Export export) {
         if (exports.remove(key, export) && export.snapshot != null) {
-            journal.getProducerFiles().deleteFile(key.log().getPartitionId(), export.snapshot.producerFile());
+            producerFiles.deleteFile(key.log().getPartitionId(), export.snapshot.producerFile());
         }
     }
 }

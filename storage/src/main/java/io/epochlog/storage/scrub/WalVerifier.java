@@ -1,7 +1,8 @@
-package io.epochlog.storage.checkpoint;
+package io.epochlog.storage.scrub;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.disk.DiskFile;
+import io.epochlog.storage.checkpoint.StoreJournal;
 import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.common.ReadPriority;
