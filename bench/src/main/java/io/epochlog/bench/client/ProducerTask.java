@@ -45,6 +45,12 @@ public final class ProducerTask {
         return identity;
     }
 
+    /** Call on the sending thread when a synchronous producer's record is acknowledged. */
+    public void resumeSchedule() {
+        schedule.postponeTo(context.clock().getTimeUs());
+        nextTimeUs = schedule.getNextTimeUs();
+    }
+
     public void handleAcknowledgement(RecordIdentity identity, long offset) {
         long timeUs = context.clock().getTimeUs();
         context.statistics().recordAcknowledgement(identity, timeUs);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the measurements of one or more processes and evaluates them against the workload's limits. */
 public final class ReportBuilder {
-    private static final int WINDOW_SECONDS = 10;
+
     private static final double DEFAULT_RECOVERY_P99_MS = 100;
     private static final double DEFAULT_FAULT_EXEMPTION_MS = 5000;
 
@@ -56,7 +56,7 @@ public final class ReportBuilder {
     private BenchReport buildReport(Verification verification) {
         double duration = schedule.durationSeconds();
         BenchReport.Window total = createWindow(0, schedule.durationSeconds());
-        List<BenchReport.Window> windows = createWindows(WINDOW_SECONDS);
+        List<BenchReport.Window> windows = createWindows(Workload.Schedule.WINDOW_SECONDS);
         List<BenchReport.Window> seconds = createWindows(1);
         List<String> failures = findFailures(verification, windows, total.longestStallMs());
         long acknowledgedCount =

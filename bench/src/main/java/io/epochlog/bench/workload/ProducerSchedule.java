@@ -47,6 +47,11 @@ public final class ProducerSchedule {
         return nextTimeSeconds < workload.schedule().getLoadSeconds() ? (long) (nextTimeSeconds * 1e6) : FINISHED;
     }
 
+    /** Omits the arrivals before {@code timeUs}. The next record is then due at that time. */
+    public void postponeTo(long timeUs) {
+        nextTimeSeconds = Math.max(nextTimeSeconds, timeUs / 1e6);
+    }
+
     public RecordIdentity takeNext() {
         Workload.Topology topology = workload.topology();
         int keyIndex = (keyRankSampler.sample() - 1) * topology.topicCount() + topicIndex;
@@ -68,11 +73,12 @@ public final class ProducerSchedule {
         Workload.Burst burst = workload.traffic().burst();
         double peakMultiplier = burst == null ? 1 : burst.multiplier();
         double peakRate =
-                peakMultiplier * workload.traffic().rate() / workload.topology().producerCount();
+                peakMultiplier * workload.getFinalRate() / workload.topology().producerCount();
         do {
             nextTimeSeconds += random.nextExponential() / peakRate;
         } while (random.nextDouble(peakMultiplier)
                 >= (burst == null ? 1 : burst.getMultiplier(nextTimeSeconds))
-                        * workload.schedule().getRampFactor(nextTimeSeconds));
+                        * workload.schedule().getRampFactor(nextTimeSeconds)
+                        * (workload.computeRate(nextTimeSeconds) / workload.getFinalRate()));
     }
 }

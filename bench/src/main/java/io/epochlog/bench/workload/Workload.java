@@ -60,6 +60,16 @@ public record Workload(
         return properties.get("existing_topic_prefix");
     }
 
+    /** Returns the messages per second of the last window, outside bursts. */
+    public double getFinalRate() {
+        return computeRate(schedule.getLoadSeconds());
+    }
+
+    /** Returns the messages per second at {@code timeSeconds}, without bursts and the ramp of the warm-up. */
+    public double computeRate(double timeSeconds) {
+        return traffic.rate() + traffic.rateStep() * schedule.countRateSteps(timeSeconds);
+    }
+
     /** Whether old records may be deleted during the run, so that a replay need not start at offset 0. */
     public boolean hasRetention() {
         return topicSettings.entrySet().stream()
@@ -112,10 +122,14 @@ public record Workload(
      * What the producers send.
      *
      * @param rate messages per second over all producers, outside bursts
+     * @param rateStep the increase of that rate after each {@link Schedule#WINDOW_SECONDS} of the measured period
+     * @param synchronous whether each producer waits for a record's acknowledgement before it creates the next
      * @param compressibility the fraction of each value that a compressor can remove
      */
     public record Traffic(
             double rate,
+            double rateStep,
+            boolean synchronous,
             List<ValueSize> valueSizes,
             double compressibility,
             int keyCount,
@@ -131,10 +145,12 @@ public record Workload(
     /** A value size in bytes and its relative frequency. */
     public record ValueSize(int size, double weight) {}
 
-    /** Multiplies the rate during the first {@code lengthSeconds} of every period. */
-    public record Burst(double periodSeconds, double lengthSeconds, double multiplier) {
+    /** Multiplies the rate during the first {@code lengthSeconds} of every period. The first begins at {@code startSeconds}. */
+    public record Burst(double periodSeconds, double lengthSeconds, double multiplier, double startSeconds) {
         public double getMultiplier(double timeSeconds) {
-            return timeSeconds % periodSeconds < lengthSeconds ? multiplier : 1;
+            return timeSeconds >= startSeconds && (timeSeconds - startSeconds) % periodSeconds < lengthSeconds
+                    ? multiplier
+                    : 1;
         }
     }
 
@@ -180,6 +196,13 @@ public record Workload(
             int drainTimeoutSeconds,
             @Nullable Double replayAtSeconds,
             List<Fault> faults) {
+        public static final int WINDOW_SECONDS = 10;
+
+        /** Returns the number of whole windows of the measured period that end by {@code timeSeconds}, without the last one. */
+        public int countRateSteps(double timeSeconds) {
+            return Math.clamp(
+                    (long) (timeSeconds - warmupSeconds) / WINDOW_SECONDS, 0, (durationSeconds - 1) / WINDOW_SECONDS);
+        }
 
         /** Returns the broker of {@code fault}, and those whose latest earlier fault has left them out of service. */
         public Set<Integer> listAffectedBrokerIndexes(Fault fault) {

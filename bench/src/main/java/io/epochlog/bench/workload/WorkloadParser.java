@@ -46,7 +46,10 @@ public final class WorkloadParser {
             "compressibility",
             "key_count",
             "zipf_exponent",
+            "rate_step_per_broker",
+            "synchronous",
             "burst",
+            "burst_start_s",
             "linger_ms",
             "compression",
             "group_protocol",
@@ -176,6 +179,10 @@ public final class WorkloadParser {
                 .toList();
         return new Workload.Traffic(
                 getRequiredField("rate_per_broker").parseNumber(0.1, MAX_COUNT) * topology.brokerCount(),
+                getField("rate_step_per_broker", "0").parseNumber(0, MAX_COUNT) * topology.brokerCount(),
+                getField("synchronous", "false")
+                        .parseChoice(List.of("false", "true"))
+                        .equals("true"),
                 valueSizes,
                 getField("compressibility", "0").parseNumber(0, 1),
                 getRequiredField("key_count").parseInteger(topology.topicCount(), RecordCodec.MAX_KEY_COUNT),
@@ -184,7 +191,7 @@ public final class WorkloadParser {
                 getField("seed", "1").parseLong(Long.MIN_VALUE, Long.MAX_VALUE));
     }
 
-    private static Workload.@Nullable Burst parseBurst(Field field) {
+    private Workload.@Nullable Burst parseBurst(Field field) {
         if (field.isNone()) {
             return null;
         }
@@ -193,7 +200,8 @@ public final class WorkloadParser {
         return new Workload.Burst(
                 periodSeconds,
                 parts.get(1).parseNumber(0.001, periodSeconds),
-                parts.get(2).parseNumber(1, 1000));
+                parts.get(2).parseNumber(1, 1000),
+                getField("burst_start_s", "0").parseNumber(0, MAX_SECONDS));
     }
 
     private Workload.ClientSettings parseClientSettings(Workload.Topology topology) {

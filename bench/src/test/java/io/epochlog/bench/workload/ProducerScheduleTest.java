@@ -38,6 +38,41 @@ class ProducerScheduleTest {
     }
 
     @Test
+    void firstBurstBeginsAtItsStartTime() {
+        Map<Long, Long> countsByWindow = takeAll(0, "burst=1000:10:3", "burst_start_s=10").stream()
+                .collect(Collectors.groupingBy(record -> record.intendedTimeUs() / 10_000_000, Collectors.counting()));
+        assertThat(countsByWindow.get(0L)).isCloseTo(5_000L, within(300L));
+        assertThat(countsByWindow.get(1L)).isCloseTo(15_000L, within(500L));
+        assertThat(countsByWindow.get(2L)).isCloseTo(5_000L, within(300L));
+    }
+
+    @Test
+    void rateStepsRaiseTheRateOfEachMeasuredWindow() {
+        Map<Long, Long> countsByWindow = takeAll(
+                        0,
+                        "producer_count=1",
+                        "brokers=1",
+                        "rate_per_broker=1000",
+                        "rate_step_per_broker=500",
+                        "warmup_s=0",
+                        "duration_s=30")
+                .stream()
+                .collect(Collectors.groupingBy(record -> record.intendedTimeUs() / 10_000_000, Collectors.counting()));
+        assertThat(countsByWindow).hasSize(3);
+        countsByWindow.forEach((index, count) -> assertThat(count).isCloseTo(10_000 + 5_000 * index, within(500L)));
+    }
+
+    @Test
+    void postponedRecordIsDueAtTheGivenTimeAndKeepsItsSequence() {
+        ProducerSchedule schedule = new ProducerSchedule(TestWorkloads.createWorkload(), 0);
+        RecordIdentity first = schedule.takeNext();
+        schedule.postponeTo(5_000_000);
+        RecordIdentity second = schedule.takeNext();
+        assertThat(second.intendedTimeUs()).isEqualTo(5_000_000);
+        assertThat(second.sequence()).isEqualTo(first.sequence() + 1);
+    }
+
+    @Test
     void keysFollowZipfAndSizesFollowTheirWeights() {
         List<RecordIdentity> records = takeAll(0, "zipf_exponent=1", "value_sizes=50:3,500:1");
         Map<Integer, Long> keyCounts =

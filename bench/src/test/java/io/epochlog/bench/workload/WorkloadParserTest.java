@@ -87,7 +87,7 @@ class WorkloadParserTest {
         assertThat(workload.topology()).isEqualTo(new Workload.Topology(3, 12, 1332, 150, 3, 333));
         assertThat(workload.traffic())
                 .isEqualTo(new Workload.Traffic(
-                        50_001, List.of(new Workload.ValueSize(1024, 1)), 0, 2_000_000, 0.8, null, 1));
+                        50_001, 0, false, List.of(new Workload.ValueSize(1024, 1)), 0, 2_000_000, 0.8, null, 1));
         assertThat(workload.schedule()).isEqualTo(new Workload.Schedule(45, 60, 30, null, List.of()));
         assertThat(workload.limits()).isEqualTo(new Workload.Limits(100.0, 5000.0));
     }
@@ -115,7 +115,7 @@ class WorkloadParserTest {
                 "group_protocol=classic");
         assertThat(workload.traffic().valueSizes())
                 .containsExactly(new Workload.ValueSize(100, 9), new Workload.ValueSize(4096, 0.5));
-        assertThat(workload.traffic().burst()).isEqualTo(new Workload.Burst(10, 2, 4));
+        assertThat(workload.traffic().burst()).isEqualTo(new Workload.Burst(10, 2, 4, 0));
         assertThat(workload.schedule().faults())
                 .containsExactly(
                         new Fault(2.5, Fault.Action.SNAPSHOT_DISK, 0), new Fault(9, Fault.Action.ROLLBACK_RESTART, 0));

@@ -23,9 +23,14 @@ final class BatchQueue {
         return leader;
     }
 
+    /** Returns false if {@code identity} needs a new batch. */
+    boolean tryAppend(RecordIdentity identity) {
+        return !batches.isEmpty() && batches.getLast().tryAppend(identity);
+    }
+
     /** Appends to the last batch or starts one, and returns the buffer memory that this newly occupies. */
     int append(RecordIdentity identity, int batchSize) {
-        if (!batches.isEmpty() && batches.getLast().tryAppend(identity)) {
+        if (tryAppend(identity)) {
             return 0;
         }
         batches.add(new ProducerBatch(identity, batchSize));

@@ -60,6 +60,7 @@ final class BrokerConnection {
     private int nextCorrelationId;
     private int failureCount;
     private long reconnectTimeUs;
+    private long throttleEndUs = Long.MIN_VALUE;
 
     BrokerConnection(ClientNetwork network, Node node) {
         this.network = network;
@@ -108,7 +109,14 @@ final class BrokerConnection {
         if (channel == null && network.isDue(reconnectTimeUs)) {
             connect();
         }
-        return isReady();
+        return isReady() && network.isDue(throttleEndUs);
+    }
+
+    /** KIP-219: takes the {@code throttle_time_ms} of a response. */
+    void throttleRequests(int throttleTimeMs) {
+        if (throttleTimeMs > 0) {
+            throttleEndUs = Math.max(throttleEndUs, ClientNetwork.getTimeUs() + 1000L * throttleTimeMs);
+        }
     }
 
     <T extends AbstractResponse> void send(

@@ -76,10 +76,13 @@ public final class LightClientPool implements ClientPool {
             throw new BenchException("invalid client properties", e);
         }
         Workload.Topology topology = workload.topology();
-        double threadsForRate = workload.traffic().rate() * (1 + topology.groupCount()) / EVENT_RATE_PER_THREAD;
+        Workload.Burst burst = workload.traffic().burst();
+        // A burst of several seconds is a sustained rate for the event loops.
+        double peakRate = workload.getFinalRate()
+                * (burst != null && burst.lengthSeconds() >= Workload.Schedule.WINDOW_SECONDS ? burst.multiplier() : 1);
+        double threadsForRate = peakRate * (1 + topology.groupCount()) / EVENT_RATE_PER_THREAD;
         double threadsForClients = (double) topology.consumerCount() * topology.groupCount() / CLIENTS_PER_THREAD;
-        double threadsForBytes =
-                workload.traffic().rate() * workload.traffic().getMaxValueSize() * (1 + topology.groupCount()) / 2e8;
+        double threadsForBytes = peakRate * workload.traffic().getMaxValueSize() * (1 + topology.groupCount()) / 2e8;
         double threadCount =
                 Math.ceil(Math.max(Math.max(threadsForRate, threadsForBytes), threadsForClients) / shardCount);
         int eventLoopCount = (int) Math.min(Math.max(2, threadCount), cpuCount);

@@ -61,6 +61,11 @@ final class LightProducer implements LightClient {
     private final Map<Integer, Set<BatchQueue>> pendingQueuesByLeader = new LinkedHashMap<>();
 
     private long freeBufferSize;
+
+    /** The record that waits for buffer memory. Meanwhile no batch lingers. */
+    private @Nullable RecordIdentity blockedRecord;
+
+    private boolean awaitingAcknowledgement;
     private @Nullable InitProducerIdResponseData producerId;
     private long producerIdRequestTimeUs;
 
@@ -128,17 +133,34 @@ final class LightProducer implements LightClient {
 
     private void appendDueRecords() {
         long loadTimeUs = context.clock().getTimeUs();
-        for (int count = 0;
-                count < MAX_RECORDS_PER_POLL && freeBufferSize > 0 && task.getNextTimeUs() <= loadTimeUs;
-                count++) {
-            RecordIdentity identity = task.takeNext();
-            BatchQueue queue = getQueue(context.workload().topology().getIndexInTopic(identity.partitionIndex()));
-            freeBufferSize -= queue.append(identity, batchSize);
-            markPending(queue);
+        if (blockedRecord != null) {
+            appendRecord(blockedRecord);
         }
-        if (freeBufferSize > 0 && task.getNextTimeUs() != ProducerSchedule.FINISHED) {
+        for (int count = 0;
+                count < MAX_RECORDS_PER_POLL && canTakeRecord() && task.getNextTimeUs() <= loadTimeUs;
+                count++) {
+            appendRecord(task.takeNext());
+            awaitingAcknowledgement = context.workload().traffic().synchronous();
+        }
+        if (canTakeRecord() && task.getNextTimeUs() != ProducerSchedule.FINISHED) {
             network.schedulePoll(ClientNetwork.getTimeUs()
                     + Math.min(task.getNextTimeUs() - context.clock().getTimeUs(), MAX_SLEEP_US));
+        }
+    }
+
+    private boolean canTakeRecord() {
+        return blockedRecord == null && !awaitingAcknowledgement;
+    }
+
+    /** Like the Java client, it blocks only for a record that needs a new batch. */
+    private void appendRecord(RecordIdentity identity) {
+        BatchQueue queue = getQueue(context.workload().topology().getIndexInTopic(identity.partitionIndex()));
+        blockedRecord = null;
+        if (freeBufferSize > 0) {
+            freeBufferSize -= queue.append(identity, batchSize);
+            markPending(queue);
+        } else if (!queue.tryAppend(identity)) {
+            blockedRecord = identity;
         }
     }
 
@@ -181,7 +203,7 @@ final class LightProducer implements LightClient {
                 iterator.remove();
                 continue;
             }
-            boolean skipsLinger = freeBufferSize <= 0 || queue.isFull(batch, batchSize);
+            boolean skipsLinger = blockedRecord != null || awaitingAcknowledgement || queue.isFull(batch, batchSize);
             long readyTimeUs = batch.getReadyTimeUs(
                     skipsLinger ? 0 : lingerUs, queue.getLeader().getEpoch());
             if (readyTimeUs <= nowUs) {
@@ -237,7 +259,10 @@ final class LightProducer implements LightClient {
         connection.send(
                 ProduceRequest.builder(request),
                 ProduceResponse.class,
-                response -> handleResponse(response.data(), attempts),
+                response -> {
+                    connection.throttleRequests(response.throttleTimeMs());
+                    handleResponse(response.data(), attempts);
+                },
                 () -> attempts.values().forEach(this::scheduleRetry));
     }
 
@@ -268,6 +293,10 @@ final class LightProducer implements LightClient {
             attempt.queue().remove(attempt.batch());
             markPending(attempt.queue());
             freeBufferSize += attempt.batch().getCapacity();
+            if (awaitingAcknowledgement) {
+                awaitingAcknowledgement = false;
+                task.resumeSchedule();
+            }
             return;
         }
         if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || attempt.wasFirst()) {

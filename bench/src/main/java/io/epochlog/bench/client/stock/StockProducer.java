@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** The send loop of one {@link KafkaProducer}: passes on each record when it is due, without waiting for results. */
+/** The send loop of one {@link KafkaProducer}: passes on each record when it is due. Only a synchronous one waits for results. */
 final class StockProducer implements Runnable {
     /** How often to look at the run's clock while its start time may still change. */
     private static final long MAX_SLEEP_US = 100_000;
@@ -72,6 +72,10 @@ final class StockProducer implements Runnable {
                 task.handleFailure(error);
             }
         });
+        if (context.workload().traffic().synchronous()) {
+            producer.flush();
+            task.resumeSchedule();
+        }
     }
 
     /** Runs on another thread, because the stop request's interrupt would end the wait for the last callback. */
