@@ -160,5 +160,5 @@ With both fixes, 203,015 seeds of the same range had no new failure. The fixes h
 | 410000864 (9a571778), 82500067 (15996f72); 500020544, 500029948, 500036120, 500036576, 500045328 (a54ed20a) | A transactional producer stalls for 5 s | [A relayed refusal was ignored](bug-relayed-refusal-ignored.md). Traced in all but the first. All but the last were rerun with the fix, and pass |
 | 410002896 (9a571778) | A `read_committed` consumer stays in an offset gap | The partition had no leader after a forced election and a recovery. That consumer was only one of six stalled clients |
 | 400001544, 400001868, 400005592 (1c94c8bd) | Every batch of a producer fails | Confirmed: all three pass on that build if markers have no future timestamp. `MarkerTimestampTest` fails if a marker takes the wall clock |
-| 500038060 (a54ed20a) | A transactional producer stalls for 5 s while a broker is paused | **Open, in the simulator.** Three successive instances each waited 1.6 s for the paused broker, and the first two lost their transactions to the timeout. `SimulatedClient` counts the watchdog's 1.5 s from each instance's start, whereas the real one then resets new connections at once. Correcting that favors the client, so it needs a second reader |
+| 500038060 (a54ed20a) | A transactional producer stalls for 5 s while a broker is paused | **In the simulator.** Three successive instances each waited 1.6 s for the paused broker, and the first two lost their transactions to the timeout. `SimulatedClient` counted the watchdog's 1.5 s from each instance's start, whereas the real one then resets new connections at once. It now counts from the start of the pause; this seed was not rerun |
 | 520001714 (15996f72) | Every batch of a KafkaJS producer fails | **Open.** A forced leader's snapshot file was missing after a restore of its disk, and the followers' log starts were above its log end. So no replica had the producer state, which is a documented limit that `ConflictCheck` does not accept |

@@ -45,13 +45,14 @@ Seeds 600000000 to 600049999 ran after the last fix of a known loss, and before 
 
 ## 50,000 seeds on d46dc029
 
-Seeds 610000000 to 610049999 ran after the work on stalls, Metadata responses and the controllers' restart. Four failed, and none is diagnosed.
+Seeds 610000000 to 610049999 ran after the work on stalls, Metadata responses and the controllers' restart. Four failed.
 
 | Seeds | Symptom |
 |---|---|
 | 610044527 | **A duplicate.** The records below 62 were deleted, both ISR members stopped, and the restarted leader appended the record of offset 58 again at 80. Fixed; see bug-renumbered-retry-stored-twice.md |
-| 610022224 | Clients stall in a run with forced elections and restored controllers |
-| 610027012, 610048432 | A transactional producer stalls for 5 s |
+| 610022224 | A partition stays offline. A follower emptied its log to follow a forced leader, which lost its disk before that follower had rejoined the ISR. No member had its log, so R8 rightly waits for a forced election. The simulated operator now runs it, if the highest log has every committed record (`ForcedElectionScenarioTest`). The restored controllers played no part |
+| 610027012 | A transactional producer stalls for 5 s. `CallChannel` kept a half-open link to a broker's earlier process for its timeout of 5 s, and the only relay was then paused. A link now ends with its peer's incarnation (`TransactionRelayTest`) |
+| 610048432 | The same symptom, from the simulator's model of the watchdog, as in [500038060](open-seeds.md): each new instance waited 1.5 s for a broker that had been paused for longer. The model now counts from the start of the pause, as `WatchdogProcess` does (`WatchdogModelTest`) |
 
 ## A deletion that was acknowledged before it applied
 

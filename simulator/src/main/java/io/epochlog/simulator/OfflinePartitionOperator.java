@@ -15,7 +15,8 @@ import java.util.Set;
 
 /**
  * R16: after a recovery, two reports of a lost log also fit an ISR that lost acknowledged records, so the partition needs a forced
- * election. This operator forces it only if an earlier one can have emptied the second log, or if the logs are ambiguous, and only if it exempts no record from the checks.
+ * election. R8: so does one whose forced leader lost its disk before its emptied follower had rejoined the ISR.
+ * This operator forces it only if an earlier one can have emptied the second log, or if the logs are ambiguous, and only if it exempts no record from the checks.
  */
 record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker) {
     /** Longer than the declarations take to commit. */
@@ -23,7 +24,7 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
 
     void checkPartition(PartitionId partitionId) {
         PartitionState state = Objects.requireNonNull(cluster.getImage().findPartition(partitionId));
-        if (state.leader() != null || !state.hasOutdatedMember()) {
+        if (state.leader() != null) {
             return;
         }
         List<SimulatedBroker> brokers = state.replicas().stream()
@@ -34,8 +35,10 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 .filter(broker -> broker.node().getController().isLogLost(partitionId))
                 .count();
         boolean needsElection = lostLogCount == 0
-                ? areLogsAmbiguous(state, listLogs(partitionId, brokers))
-                : lostLogCount >= 2 && state.hasRecoveredMember() && state.lastForcedEpoch() >= 0;
+                ? state.hasOutdatedMember() && areLogsAmbiguous(state, listLogs(partitionId, brokers))
+                : lostLogCount >= 2
+                        && state.lastForcedEpoch() >= 0
+                        && (state.hasRecoveredMember() || isForcedIsrLost(partitionId, state, brokers));
         if (needsElection && isHighestLogComplete(partitionId, brokers)) {
             int senderId = brokers.getFirst().getBrokerId();
             ForcedElectionFault.declareReplacedProcessesStopped(cluster, senderId);
@@ -43,11 +46,24 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
         }
     }
 
+    /** Returns whether the last started epoch was forced, and each member of its ISR has lost its log. */
+    private static boolean isForcedIsrLost(
+            PartitionId partitionId, PartitionState state, List<SimulatedBroker> brokers) {
+        return state.lastStart() != null
+                && state.lastStart().epoch() == state.lastForcedEpoch()
+                && brokers.stream()
+                                .filter(broker -> state.findIsrMember(broker.getBrokerId()) != null
+                                        && broker.node().getController().isLogLost(partitionId))
+                                .count()
+                        == state.isr().size();
+    }
+
     private void forceElection(PartitionId partitionId, int senderId) {
         cluster.sendRequest(
                 senderId,
                 new ControllerRequest.ForceElection(partitionId, -1),
-                reply -> cluster.getTimeline().recordEvent(partitionId, "forced election after a recovery: " + reply));
+                reply -> cluster.getTimeline()
+                        .recordEvent(partitionId, "forced election of an offline partition: " + reply));
     }
 
     /** The case of docs/metadata-recovery.md: two logs share a record at the end offset of the one with the only highest epoch. */

@@ -41,6 +41,7 @@ public final class SimulatedNode {
     private Predicate<RuntimeException> expectedExit = _ -> false;
     private boolean powered = true;
     private long wallClockOffsetMs;
+    private long pauseStartMs;
     private int maxProtocolVersion = ProtocolVersions.SUPPORTED.max();
     private long maxThreadDelayNanos = 1_000_000;
 
@@ -110,7 +111,8 @@ public final class SimulatedNode {
 
     /** Suspends all threads. Clocks keep running and connections stay open. */
     public void pause() {
-        if (process != null) {
+        if (process != null && !isPaused()) {
+            pauseStartMs = simulation.getNowMs();
             process.setPaused(true);
         }
     }
@@ -172,6 +174,11 @@ public final class SimulatedNode {
 
     public boolean isPaused() {
         return process != null && !process.isRunnable();
+    }
+
+    /** Returns for how long the process has been paused, or 0 if it is not. */
+    public long getPauseDurationMs() {
+        return isPaused() ? simulation.getNowMs() - pauseStartMs : 0;
     }
 
     public int getNodeId() {

@@ -89,14 +89,13 @@ public final class CallChannel<Q, R> {
 
     private CallLink<Q, R> getOrOpenLink(int brokerId) {
         CallLink<Q, R> link = linksByBrokerId.get(brokerId);
+        BrokerState broker = Objects.requireNonNull(controller.getImage().findBroker(brokerId));
+        if (link != null && !link.getPeer().equals(broker.identity())) {
+            // A process that ended with its host has not closed the connection.
+            link.close();
+        }
         if (link == null || link.isClosed()) {
-            link = new CallLink<>(
-                    runtime,
-                    protocol,
-                    brokerId,
-                    Objects.requireNonNull(controller.getImage().findBroker(brokerId))
-                            .profile()
-                            .peerEndpoint());
+            link = new CallLink<>(runtime, protocol, broker);
             linksByBrokerId.put(brokerId, link);
         }
         return link;

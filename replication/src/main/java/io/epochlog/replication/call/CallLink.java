@@ -1,8 +1,9 @@
 package io.epochlog.replication.call;
 
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.network.CloseReason;
-import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
 import io.epochlog.runtime.node.NodeRuntime;
@@ -20,6 +21,7 @@ final class CallLink<Q, R> implements PeerListener {
 
     private final EventLoop loop;
     private final CallProtocol<Q, R> protocol;
+    private final BrokerIncarnation peer;
     private final PeerConnection connection;
     private final SequencedMap<Long, Call<Q, R>> callsById = new LinkedHashMap<>();
     private long nextCallId;
@@ -28,10 +30,12 @@ final class CallLink<Q, R> implements PeerListener {
 
     private record Call<Q, R>(Q request, boolean relayed, long sendMs, Consumer<@Nullable R> callback) {}
 
-    CallLink(NodeRuntime runtime, CallProtocol<Q, R> protocol, int brokerId, Endpoint endpoint) {
+    CallLink(NodeRuntime runtime, CallProtocol<Q, R> protocol, BrokerState broker) {
         this.protocol = protocol;
         loop = runtime.loop();
-        connection = runtime.network().connect(brokerId, endpoint, protocol.service(), this);
+        peer = broker.identity();
+        connection =
+                runtime.network().connect(peer.brokerId(), broker.profile().peerEndpoint(), protocol.service(), this);
     }
 
     @Override
@@ -49,6 +53,10 @@ final class CallLink<Q, R> implements PeerListener {
     public void handleClose(CloseReason reason) {
         closed = true;
         failCalls(_ -> true);
+    }
+
+    BrokerIncarnation getPeer() {
+        return peer;
     }
 
     boolean isClosed() {
@@ -80,9 +88,13 @@ final class CallLink<Q, R> implements PeerListener {
     void closeIfSilent() {
         if (hasCalls()
                 && loop.getMonotonicMs() - callsById.firstEntry().getValue().sendMs() >= TIMEOUT_MS) {
-            connection.close();
-            handleClose(CloseReason.CLOSED);
+            close();
         }
+    }
+
+    void close() {
+        connection.close();
+        handleClose(CloseReason.CLOSED);
     }
 
     void failDirectCalls(Predicate<Q> condition) {

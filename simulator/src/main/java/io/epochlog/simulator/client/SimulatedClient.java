@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The connections of one Kafka client, and its view of a topic's leaders, which it refreshes only after errors. */
 public final class SimulatedClient {
     private static final long WATCHDOG_INTERVAL_MS = 100;
-    private static final int WATCHDOG_MISSED_HEARTBEAT_COUNT = 15;
+    private static final long WATCHDOG_TIMEOUT_MS = 1_500;
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -60,21 +60,15 @@ public final class SimulatedClient {
      * without the resets each of them could wait for its own timeout. An unreliable client gets none.
      */
     void startWatchdogResets(BooleanSupplier isRunning) {
-        checkHeartbeats(new HashMap<>(), isRunning);
-    }
-
-    private void checkHeartbeats(Map<Integer, Integer> missedCountsByBrokerId, BooleanSupplier isRunning) {
         for (int brokerId : cluster.getBrokerIds()) {
-            if (!simulation.getNode(brokerId).isPaused()) {
-                missedCountsByBrokerId.remove(brokerId);
-            } else if (missedCountsByBrokerId.merge(brokerId, 1, Integer::sum) > WATCHDOG_MISSED_HEARTBEAT_COUNT
+            if (simulation.getNode(brokerId).getPauseDurationMs() > WATCHDOG_TIMEOUT_MS
                     && !unreliable
                     && connections.containsKey(brokerId)) {
                 connections.get(brokerId).abort();
             }
         }
         if (isRunning.getAsBoolean()) {
-            simulation.scheduleMs(WATCHDOG_INTERVAL_MS, () -> checkHeartbeats(missedCountsByBrokerId, isRunning));
+            simulation.scheduleMs(WATCHDOG_INTERVAL_MS, () -> startWatchdogResets(isRunning));
         }
     }
 

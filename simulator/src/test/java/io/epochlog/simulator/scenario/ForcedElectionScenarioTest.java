@@ -137,6 +137,32 @@ final class ForcedElectionScenarioTest {
     }
 
     @Test
+    void lossOfForcedLeaderAfterItsFollowerWasEmptiedNeedsAnotherForcedElection() {
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
+        scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6));
+        scenario.commitRecords(A, 1);
+        scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 6);
+        scenario.forceElection(2, C, A, B);
+        scenario.getNode(B).getDisk().wipe();
+        scenario.startBrokers(A);
+        scenario.waitUntil(() -> scenario.getBroker(A).node().getController().isLogLost(Scenario.PARTITION_ID));
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+
+        scenario.startBrokers(B, C);
+        scenario.runForMs(5_000);
+        assertThat(scenario.getLeaderId())
+                .as("leader of state=%s", scenario.getState())
+                .isEqualTo(-1);
+
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.commitRecords(scenario.getLeaderId(), 1);
+        assertThat(scenario.getHighWatermark(scenario.getLeaderId())).isGreaterThan(GAP_END);
+    }
+
+    @Test
     void deletedRecordsStayDeletedAfterTwoForcedElections() {
         scenario.partitionNode(B, List.of(A));
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);

@@ -64,6 +64,24 @@ final class TransactionRelayTest {
         assertThat(producer.readCommitted(0)).containsExactly("first");
     }
 
+    @Test
+    void restartedCoordinatorIsReachedWithoutRelayDelay() {
+        producer.endTransaction(true);
+        network.blackholeConnections(A, COORDINATOR_ID);
+        scenario.getNode(COORDINATOR_ID).kill();
+        scenario.recoverBrokers(COORDINATOR_ID);
+        assertThat(scenario.callController(
+                        A, new ControllerRequest.ElectPreferredLeader(TransactionScenario.OFFSETS_PARTITION_ID)))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.runForMs(500);
+        assertThat(producer.getCoordinatorId()).isEqualTo(COORDINATOR_ID);
+
+        long startMs = scenario.simulation.getNowMs();
+        producer.writeValue(0, "second");
+
+        assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(100);
+    }
+
     private void setMinInSyncReplicas(int replicaCount) {
         ControllerRequest request = new ControllerRequest.AlterTopicSettings(
                 Scenario.TOPIC_ID, Map.of("min.insync.replicas", String.valueOf(replicaCount)), List.of(), false);
