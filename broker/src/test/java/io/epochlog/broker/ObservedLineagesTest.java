@@ -96,7 +96,7 @@ class ObservedLineagesTest {
 
     private void startEpoch(ObservedLineages lineages, int partitionCount, int epoch) {
         PartitionState state = new PartitionState(
-                List.of(1, 2), List.of(), null, epoch, epoch, List.of(), createStart(epoch), -1, -1, 0, List.of(), 0);
+                List.of(1, 2), List.of(), null, epoch, epoch, List.of(), createStart(epoch), -1, -1, 0, List.of());
         applyRecords(
                 lineages,
                 IntStream.range(0, partitionCount)

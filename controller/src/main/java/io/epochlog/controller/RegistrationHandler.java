@@ -9,6 +9,7 @@ import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -113,7 +114,8 @@ final class RegistrationHandler {
                     Objects.requireNonNull(state.getImage().getClusterId()),
                     broker.identity().incarnation(),
                     state.getImage().getIndex(),
-                    state.getEvidence(brokerId).losses().diskIncarnation()));
+                    state.getEvidence(brokerId).losses().diskIncarnation(),
+                    Map.of()));
         });
     }
 

@@ -20,6 +20,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -56,7 +57,7 @@ class MessageFuzzTest {
         List<ControllerMessage> controllerMessages = List.of(
                 new ControllerMessage.Deltas(List.of(new ControllerMessage.Delta(1, 2, records, 0))),
                 new ControllerMessage.SnapshotChunk(1, 0, 1, records),
-                new ControllerMessage.Registered(1, partitionId.topicId(), 1, 1, 0),
+                new ControllerMessage.Registered(1, partitionId.topicId(), 1, 1, 0, Map.of(1, 1L)),
                 new ControllerMessage.Reply(1, 1, cluster.sendRequest(new ControllerRequest.DescribeControllers())),
                 new ControllerMessage.Reply(1, 1, new ControllerReply.Failure(ControllerError.INVALID_TOPIC, "text")));
         checkParser(
@@ -70,8 +71,15 @@ class MessageFuzzTest {
     @Test
     void controllerSurvivesMutatedMessagesOfRegisteredBroker() {
         TestBroker broker = cluster.getBroker(1);
-        ByteBuffer heartbeat = BrokerMessage.CODEC.encode(
-                new BrokerMessage.Heartbeat(broker.clusterId, 1, 0, 0, broker.walPosition, 0, false));
+        ByteBuffer heartbeat = BrokerMessage.CODEC.encode(new BrokerMessage.Heartbeat(
+                broker.clusterId,
+                1,
+                0,
+                0,
+                broker.walPosition,
+                0,
+                false,
+                Map.of(1, new StoreStatus(broker.walPosition, false))));
         broker.node.kill();
         PeerNetwork network = broker.node.start().network();
         List<ControllerMessage> answers = new ArrayList<>();

@@ -16,6 +16,9 @@ import java.util.RandomAccess;
 final class PartitionList extends AbstractList<PartitionState> implements RandomAccess {
     static final PartitionList EMPTY = new PartitionList(PersistentByteArrays.EMPTY);
 
+    private static final int HAS_LEADER = 1;
+    private static final int HAS_SHARDS = 2;
+
     private final PersistentByteArrays encodedStates;
 
     private PartitionList(PersistentByteArrays encodedStates) {
@@ -31,10 +34,11 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
     public PartitionState get(int index) {
         WireReader reader =
                 new WireReader(ByteBuffer.wrap(encodedStates.getElement(Objects.checkIndex(index, size()))));
+        int flags = reader.readInt();
         return new PartitionState(
-                readBrokerIds(reader),
-                readBrokerIds(reader),
-                reader.readBoolean() ? readMember(reader) : null,
+                readIntegers(reader),
+                readIntegers(reader),
+                (flags & HAS_LEADER) != 0 ? readMember(reader) : null,
                 reader.readInt(),
                 reader.readInt(),
                 readMembers(reader),
@@ -43,16 +47,20 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                 reader.readInt(),
                 reader.readLong(),
                 readGaps(reader),
-                reader.readInt());
+                reader.readInt(),
+                (flags & HAS_SHARDS) != 0 ? readIntegers(reader) : List.of(),
+                (flags & HAS_SHARDS) != 0 ? readIntegers(reader) : List.of());
     }
 
     /** Replaces a partition, or appends one if {@code index} equals the size. */
     PartitionList withState(int index, PartitionState state) {
         Objects.checkIndex(index, size() + 1);
         WireWriter writer = new WireWriter(64);
-        writeBrokerIds(writer, state.replicas());
-        writeBrokerIds(writer, state.targetReplicas());
-        writer.writeBoolean(state.leader() != null);
+        boolean hasShards =
+                !state.shardIndexes().isEmpty() || !state.targetShardIndexes().isEmpty();
+        writer.writeLong((state.leader() != null ? HAS_LEADER : 0) | (hasShards ? HAS_SHARDS : 0));
+        writeIntegers(writer, state.replicas());
+        writeIntegers(writer, state.targetReplicas());
         if (state.leader() != null) {
             writeMember(writer, state.leader());
         }
@@ -78,24 +86,28 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                     .writeLong(gap.deletedOffset());
         }
         writer.writeLong(state.originalReplicaCount());
+        if (hasShards) {
+            writeIntegers(writer, state.shardIndexes());
+            writeIntegers(writer, state.targetShardIndexes());
+        }
         byte[] bytes = new byte[writer.getSize()];
         writer.toBuffer().get(bytes);
         return new PartitionList(encodedStates.withElement(index, bytes));
     }
 
-    private static void writeBrokerIds(WireWriter writer, List<Integer> brokerIds) {
-        writer.writeLong(brokerIds.size());
-        for (int brokerId : brokerIds) {
-            writer.writeLong(brokerId);
+    private static void writeIntegers(WireWriter writer, List<Integer> values) {
+        writer.writeLong(values.size());
+        for (int value : values) {
+            writer.writeLong(value);
         }
     }
 
-    private static List<Integer> readBrokerIds(WireReader reader) {
-        Integer[] brokerIds = new Integer[reader.readCount()];
-        for (int index = 0; index < brokerIds.length; index++) {
-            brokerIds[index] = reader.readInt();
+    private static List<Integer> readIntegers(WireReader reader) {
+        Integer[] values = new Integer[reader.readCount()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = reader.readInt();
         }
-        return List.of(brokerIds);
+        return List.of(values);
     }
 
     private static void writeMember(WireWriter writer, BrokerIncarnation member) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param minLogStartOffset an operator deleted the records below this offset; every leader removes them before it serves
  * @param offsetGaps one for each election that was forced at feature version 2 or later, oldest first
  * @param originalReplicaCount how many leading {@code replicas} predate the reassignment in progress; 0 if none or unknown
+ * @param shardIndexes the shard of each of {@code replicas} on its broker; empty if all are 0
+ * @param targetShardIndexes likewise for {@code targetReplicas}
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -34,11 +36,18 @@ public record PartitionState(
         int lastRecoveryEpoch,
         long minLogStartOffset,
         @Since(2) List<OffsetGap> offsetGaps,
-        @Since(3) int originalReplicaCount) {
+        @Since(3) int originalReplicaCount,
+        @Since(4) List<Integer> shardIndexes,
+        @Since(4) List<Integer> targetShardIndexes) {
     /** The least number of replicas of a partition. */
     public static final int MIN_REPLICA_COUNT = TopicConfig.MIN_REPLICA_COUNT;
 
-    /** Creates a state without {@code originalReplicaCount}. */
+    public PartitionState {
+        shardIndexes = omitIfAllZero(shardIndexes);
+        targetShardIndexes = omitIfAllZero(targetShardIndexes);
+    }
+
+    /** Creates a state without {@code originalReplicaCount}, whose replicas are all on shard 0. */
     public PartitionState(
             List<Integer> replicas,
             List<Integer> targetReplicas,
@@ -63,7 +72,48 @@ public record PartitionState(
                 lastRecoveryEpoch,
                 minLogStartOffset,
                 offsetGaps,
-                0);
+                0,
+                List.of(),
+                List.of());
+    }
+
+    public PartitionState withShardIndexes(List<Integer> newShardIndexes) {
+        return new PartitionState(
+                replicas,
+                targetReplicas,
+                leader,
+                epoch,
+                version,
+                isr,
+                lastStart,
+                lastForcedEpoch,
+                lastRecoveryEpoch,
+                minLogStartOffset,
+                offsetGaps,
+                originalReplicaCount,
+                newShardIndexes,
+                targetShardIndexes);
+    }
+
+    /** Returns the shard that holds the broker's replica, or -1 if {@code brokerId} is not among {@code replicas}. */
+    public int getShardIndex(int brokerId) {
+        return findShardIndex(replicas, shardIndexes, brokerId);
+    }
+
+    /** Returns the shard on which a reassignment leaves the broker's replica, or -1 if {@code brokerId} is no target. */
+    public int getTargetShardIndex(int brokerId) {
+        return findShardIndex(targetReplicas, targetShardIndexes, brokerId);
+    }
+
+    /** Like {@link #getShardIndex}, for {@link #getCombinedReplicas}. */
+    public int getCombinedShardIndex(int brokerId) {
+        int shardIndex = getShardIndex(brokerId);
+        return shardIndex >= 0 ? shardIndex : getTargetShardIndex(brokerId);
+    }
+
+    /** Like {@link #getShardIndex}, for {@link #getFinalReplicas}. */
+    public int getFinalShardIndex(int brokerId) {
+        return targetReplicas.isEmpty() ? getShardIndex(brokerId) : getTargetShardIndex(brokerId);
     }
 
     /** Returns the assignment that the partition has, or is moving to. */
@@ -119,5 +169,23 @@ public record PartitionState(
             }
         }
         return null;
+    }
+
+    private static int findShardIndex(List<Integer> brokerIds, List<Integer> shardIndexes, int brokerId) {
+        for (int index = 0; index < brokerIds.size(); index++) {
+            if (brokerIds.get(index) == brokerId) {
+                return shardIndexes.isEmpty() ? 0 : shardIndexes.get(index);
+            }
+        }
+        return -1;
+    }
+
+    private static List<Integer> omitIfAllZero(List<Integer> shardIndexes) {
+        for (int index = 0; index < shardIndexes.size(); index++) {
+            if (shardIndexes.get(index) != 0) {
+                return shardIndexes;
+            }
+        }
+        return List.of();
     }
 }

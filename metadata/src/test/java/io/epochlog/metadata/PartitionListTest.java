@@ -64,7 +64,10 @@ class PartitionListTest {
                 Stream.generate(() -> new OffsetGap(
                                 random.nextInt(), random.nextLong(), random.nextLong(), random.nextLong()))
                         .limit(random.nextInt(3))
-                        .toList());
+                        .toList(),
+                random.nextInt(),
+                random.ints(random.nextInt(4), 0, 3).boxed().toList(),
+                random.ints(random.nextInt(4), 0, 3).boxed().toList());
     }
 
     private BrokerIncarnation createMember() {

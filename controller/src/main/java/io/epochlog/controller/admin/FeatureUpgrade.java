@@ -39,12 +39,8 @@ public final class FeatureUpgrade {
                 batch.getImage(), request.broker().brokerId());
         BrokerProfile profile = broker.profile();
         if (broker.identity().equals(request.broker())) {
-            batch.changeImage(new MetadataRecord.PutBroker(broker.withProfile(new BrokerProfile(
-                    profile.kafkaEndpoint(),
-                    profile.peerEndpoint(),
-                    profile.rack(),
-                    profile.machine(),
-                    request.listenerEndpoints()))));
+            batch.changeImage(new MetadataRecord.PutBroker(
+                    broker.withProfile(profile.withListeners(request.listenerEndpoints()))));
         }
     }
 

@@ -342,7 +342,8 @@ public final class ControllerClient implements ControllerChannel {
                     replica.getReceivedIndex(),
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
-                    diskStatus.isDiskFull()));
+                    diskStatus.isDiskFull(),
+                    Map.of()));
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
@@ -352,7 +353,8 @@ public final class ControllerClient implements ControllerChannel {
                     profile,
                     attempt.report(),
                     wasRegistered,
-                    runtime.proofDirectory().getHostId()));
+                    runtime.proofDirectory().getHostId(),
+                    Map.of()));
         }
     }
 

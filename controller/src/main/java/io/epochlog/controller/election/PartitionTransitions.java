@@ -46,7 +46,9 @@ public final class PartitionTransitions {
                 kind == ElectionKind.FORCED && featureVersion >= FeatureVersion.V2
                         ? addGap(state, epoch)
                         : state.offsetGaps(),
-                state.originalReplicaCount());
+                state.originalReplicaCount(),
+                state.shardIndexes(),
+                state.targetShardIndexes());
     }
 
     /** Every record so far is less than the increment above the last epoch's start or above an earlier gap. */
@@ -82,7 +84,9 @@ public final class PartitionTransitions {
                 state.lastRecoveryEpoch() == pendingEpoch ? epoch : state.lastRecoveryEpoch(),
                 state.minLogStartOffset(),
                 state.offsetGaps(),
-                targetReplicas.isEmpty() ? 0 : state.originalReplicaCount());
+                targetReplicas.isEmpty() ? 0 : state.originalReplicaCount(),
+                replicas.stream().map(state::getCombinedShardIndex).toList(),
+                targetReplicas.stream().map(state::getTargetShardIndex).toList());
     }
 
     /** The assignment stays as it is, and so does the epoch. */
@@ -109,7 +113,11 @@ public final class PartitionTransitions {
                 state.lastRecoveryEpoch(),
                 state.minLogStartOffset(),
                 state.offsetGaps(),
-                originalReplicaCount);
+                originalReplicaCount,
+                state.shardIndexes(),
+                targetReplicas.stream()
+                        .map(brokerId -> Math.max(0, state.getCombinedShardIndex(brokerId)))
+                        .toList());
     }
 
     /** R3. {@code lineage} does not contain {@code start} yet. */
@@ -163,7 +171,9 @@ public final class PartitionTransitions {
                 state.lastRecoveryEpoch(),
                 minLogStartOffset,
                 offsetGaps,
-                state.originalReplicaCount());
+                state.originalReplicaCount(),
+                state.shardIndexes(),
+                state.targetShardIndexes());
     }
 
     public static PartitionState deleteRecords(PartitionState state, long minLogStartOffset) {
@@ -179,7 +189,9 @@ public final class PartitionTransitions {
                 state.lastRecoveryEpoch(),
                 minLogStartOffset,
                 state.offsetGaps(),
-                state.originalReplicaCount());
+                state.originalReplicaCount(),
+                state.shardIndexes(),
+                state.targetShardIndexes());
     }
 
     /** R5: the new version tells the leader that its proposal can never succeed. */

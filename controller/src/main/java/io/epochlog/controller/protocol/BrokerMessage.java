@@ -7,6 +7,7 @@ import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.Since;
@@ -14,6 +15,9 @@ import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireTag;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,7 @@ public sealed interface BrokerMessage {
      *     delayed message of a process that has ended cannot replace its successor.
      * @param wasRegistered whether this process has acted as an earlier incarnation, which it has given up
      * @param hostId see {@link io.epochlog.runtime.disk.ProofDirectory#getHostId}
+     * @param furtherReports those of the online shards above 0, by shard index; {@code report} is that of shard 0
      */
     @WireTag(2)
     record Register(
@@ -55,16 +60,28 @@ public sealed interface BrokerMessage {
             BrokerProfile profile,
             DiskReport report,
             @Since(4) boolean wasRegistered,
-            @Since(4) @Nullable String hostId)
+            @Since(4) @Nullable String hostId,
+            @Since(4) Map<Integer, DiskReport> furtherReports)
             implements BrokerMessage {
         /** Creates the first registration of a process. */
         public Register(
                 UUID processId, int sequence, long previousIncarnation, BrokerProfile profile, DiskReport report) {
-            this(processId, sequence, previousIncarnation, profile, report, false, null);
+            this(processId, sequence, previousIncarnation, profile, report, false, null, Map.of());
+        }
+
+        public SortedMap<Integer, DiskReport> getReportsByShard() {
+            SortedMap<Integer, DiskReport> reports = new TreeMap<>(furtherReports);
+            reports.put(0, report);
+            return reports;
         }
     }
 
-    /** Answered with {@code HeartbeatAck}. Proposals and requests are accepted only after a valid heartbeat. */
+    /**
+     * Answered with {@code HeartbeatAck}. Proposals and requests are accepted only after a valid heartbeat.
+     *
+     * @param walStallMs the longest stall of any store or loop
+     * @param furtherStores the online shards above 0, by shard index; {@code walPosition} and {@code diskFull} describe shard 0
+     */
     @WireTag(3)
     record Heartbeat(
             UUID clusterId,
@@ -73,8 +90,15 @@ public sealed interface BrokerMessage {
             long imageIndex,
             WalPosition walPosition,
             long walStallMs,
-            boolean diskFull)
-            implements BrokerMessage {}
+            boolean diskFull,
+            @Since(4) Map<Integer, StoreStatus> furtherStores)
+            implements BrokerMessage {
+        public SortedMap<Integer, StoreStatus> getStoresByShard() {
+            SortedMap<Integer, StoreStatus> stores = new TreeMap<>(furtherStores);
+            stores.put(0, new StoreStatus(walPosition, diskFull));
+            return stores;
+        }
+    }
 
     @WireTag(BrokerMessage.PROPOSE_TAG)
     record Propose(long incarnation, List<PartitionProposal> proposals) implements BrokerMessage {}

@@ -37,6 +37,7 @@ public sealed interface ControllerMessage {
      * The registration is committed, and every image from {@code imageIndex} on reflects it.
      *
      * @param diskLossIncarnation the broker's latest incarnation whose disk was empty, damaged or old; 0 if none
+     * @param furtherDiskLossIncarnations likewise for the shards above 0, by shard index
      */
     @WireTag(2)
     record Registered(
@@ -44,7 +45,9 @@ public sealed interface ControllerMessage {
             UUID clusterId,
             long incarnation,
             long imageIndex,
-            @Since(2) long diskLossIncarnation) implements ControllerMessage {}
+            @Since(2) long diskLossIncarnation,
+            @Since(4) Map<Integer, Long> furtherDiskLossIncarnations)
+            implements ControllerMessage {}
 
     /** The process must stop, unless it has since replaced {@code incarnation}, which is 0 for a refused registration. */
     @WireTag(3)

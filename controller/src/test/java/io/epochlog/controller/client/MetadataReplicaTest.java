@@ -137,7 +137,7 @@ class MetadataReplicaTest {
     private static MetadataRecord createPartition(int index, int brokerId) {
         return new MetadataRecord.PutPartition(
                 new PartitionId(TOPIC_ID, index),
-                new PartitionState(List.of(brokerId), List.of(), null, 0, 0, List.of(), null, -1, -1, 0, List.of(), 0));
+                new PartitionState(List.of(brokerId), List.of(), null, 0, 0, List.of(), null, -1, -1, 0, List.of()));
     }
 
     private static MetadataImage createImage(long index, long lastBarrier, long stableBarrier) {
