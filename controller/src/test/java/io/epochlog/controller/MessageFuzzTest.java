@@ -71,15 +71,17 @@ class MessageFuzzTest {
     @Test
     void controllerSurvivesMutatedMessagesOfRegisteredBroker() {
         TestBroker broker = cluster.getBroker(1);
-        ByteBuffer heartbeat = BrokerMessage.CODEC.encode(new BrokerMessage.Heartbeat(
-                broker.clusterId,
-                1,
-                0,
-                0,
-                broker.walPosition,
-                0,
-                false,
-                Map.of(1, new StoreStatus(broker.walPosition, false))));
+        ByteBuffer heartbeat = BrokerMessage.CODEC.encode(
+                new BrokerMessage.Heartbeat(
+                        broker.clusterId,
+                        1,
+                        0,
+                        0,
+                        broker.walPosition,
+                        0,
+                        false,
+                        Map.of(1, new StoreStatus(broker.walPosition, false))),
+                FeatureVersion.LATEST);
         broker.node.kill();
         PeerNetwork network = broker.node.start().network();
         List<ControllerMessage> answers = new ArrayList<>();
