@@ -8,6 +8,7 @@
   </parent>
   <artifactId>epochlog-server</artifactId>
   <properties>
+    <aws.version>2.59.7</aws.version>
     <prometheus.version>1.10.0</prometheus.version>
   </properties>
   <dependencies>
@@ -29,6 +30,23 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws.version}</version>
+      <exclusions>
+        <!-- The asynchronous HTTP client needs Netty 4.1. -->
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>apache5-client</artifactId>
+      <version>${aws.version}</version>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

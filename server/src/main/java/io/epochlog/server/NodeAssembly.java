@@ -31,6 +31,8 @@ import io.epochlog.server.monitoring.MonitoringServer;
 import io.epochlog.server.monitoring.NodeMetrics;
 import io.epochlog.server.monitoring.PrometheusMetrics;
 import io.epochlog.server.monitoring.StallMonitor;
+import io.epochlog.server.objectstore.S3ObjectStore;
+import io.epochlog.server.objectstore.S3Settings;
 import io.epochlog.server.os.CompilerThreads;
 import io.epochlog.server.os.DataPathThreads;
 import io.epochlog.server.os.Linux;
@@ -186,6 +188,13 @@ final class NodeAssembly {
                 config.applySettings(KafkaApiSettings.DEFAULTS)
                         .withBrokerConfig(config.getEntries())
                         .withSecurity(security.settings()));
+        S3Settings bucketSettings = S3Settings.readFrom(config);
+        if (bucketSettings != null) {
+            var _ = new S3ObjectStore(bucketSettings).listKeys("", "", 1).exceptionally(failure -> {
+                LOGGER.error("Cannot use the bucket: {}", failure.getMessage());
+                return List.of();
+            });
+        }
         List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
         Watchdog watchdog = new Watchdog(exitReport);
         network.setControlAddressListener(watchdog::trackController);

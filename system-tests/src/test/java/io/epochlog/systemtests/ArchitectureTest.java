@@ -170,6 +170,7 @@ class ArchitectureTest {
         confineLibrary("io.microraft..", "raft");
         confineLibrary("io.netty..", "server", "bench");
         confineLibrary("picocli..", "cli");
+        confineLibrary("software.amazon..", "server");
     }
 
     @Test

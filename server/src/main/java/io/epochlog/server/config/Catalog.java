@@ -122,6 +122,7 @@ public final class Catalog {
 
     static {
         SecurityCatalog.SETTINGS.forEach(Catalog::addSetting);
+        ObjectStoreCatalog.SETTINGS.forEach(Catalog::addSetting);
         defineClientSettings();
         defineStorageSettings();
         defineBrokerSettings();

@@ -76,7 +76,7 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
                 text -> text.equals("auto") ? Optional.empty() : Optional.of(parser.apply(text)));
     }
 
-    private static ValueType<String> createText(String expectedForm, String pattern) {
+    static ValueType<String> createText(String expectedForm, String pattern) {
         return new ValueType<>(expectedForm, text -> {
             requireValid(text.matches(pattern));
             return text;
