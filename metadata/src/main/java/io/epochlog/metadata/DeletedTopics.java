@@ -30,6 +30,14 @@ record DeletedTopics(PSortedSet<UUID> tombstones, PSortedMap<Long, Long> endInde
         return isRetired(topicId) ? this : new DeletedTopics(tombstones.plus(topicId), endIndexesBySeries, names);
     }
 
+    DeletedTopics addAliases(Topic topic) {
+        DeletedTopics result = this;
+        for (UUID aliasId : topic.getUndeleteState().aliasIds()) {
+            result = result.addId(aliasId);
+        }
+        return result;
+    }
+
     DeletedTopics withNames(DeletedNames newNames) {
         return new DeletedTopics(tombstones, endIndexesBySeries, newNames);
     }

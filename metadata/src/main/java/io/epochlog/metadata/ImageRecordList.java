@@ -45,7 +45,8 @@ final class ImageRecordList extends AbstractList<MetadataRecord> implements Rand
         int searchResult = Arrays.binarySearch(startIndexes, index);
         if (searchResult >= 0) {
             Topic topic = topics.get(searchResult);
-            return new MetadataRecord.PutTopic(topic.id(), topic.name(), topic.config(), topic.firstEpoch());
+            return new MetadataRecord.PutTopic(
+                    topic.id(), topic.name(), topic.config(), topic.firstEpoch(), topic.undeleteState());
         }
         int topicIndex = -searchResult - 2;
         Topic topic = topics.get(topicIndex);

@@ -25,7 +25,7 @@ public final class MetadataImage {
             null,
             TreePMap.empty(),
             TreePMap.empty(),
-            TreePMap.empty(),
+            TopicIndex.EMPTY,
             DeletedTopics.EMPTY,
             SecurityImage.EMPTY,
             DEFAULT_REASSIGNMENT_THROTTLE,
@@ -39,7 +39,7 @@ public final class MetadataImage {
     private final @Nullable UUID clusterId;
     private final PSortedMap<Integer, BrokerState> brokers;
     private final PSortedMap<UUID, Topic> topics;
-    private final PSortedMap<String, UUID> topicIdsByName;
+    private final TopicIndex topicIndex;
     private final DeletedTopics deletedTopics;
     private final SecurityImage security;
     private final long reassignmentThrottle;
@@ -54,7 +54,7 @@ public final class MetadataImage {
             @Nullable UUID clusterId,
             PSortedMap<Integer, BrokerState> brokers,
             PSortedMap<UUID, Topic> topics,
-            PSortedMap<String, UUID> topicIdsByName,
+            TopicIndex topicIndex,
             DeletedTopics deletedTopics,
             SecurityImage security,
             long reassignmentThrottle,
@@ -67,7 +67,7 @@ public final class MetadataImage {
         this.clusterId = clusterId;
         this.brokers = brokers;
         this.topics = topics;
-        this.topicIdsByName = topicIdsByName;
+        this.topicIndex = topicIndex;
         this.deletedTopics = deletedTopics;
         this.security = security;
         this.reassignmentThrottle = reassignmentThrottle;
@@ -179,22 +179,56 @@ public final class MetadataImage {
         return broker != null && broker.slow() && broker.identity().equals(member);
     }
 
+    /** Includes the hidden topics. */
     public Collection<Topic> getTopics() {
         return topics.values();
     }
 
+    /** Returns the topics that exist for clients. */
+    public Collection<Topic> listVisibleTopics() {
+        return topicIndex.hiddenIds().isEmpty()
+                ? topics.values()
+                : topics.values().stream().filter(topic -> !topic.isHidden()).toList();
+    }
+
+    public List<Topic> listHiddenTopics() {
+        return topicIndex.hiddenIds().stream()
+                .map(topicId -> Objects.requireNonNull(topics.get(topicId)))
+                .toList();
+    }
+
+    /** Returns the {@link Topic#id} of the topic that has or had {@code clientId}, or else {@code clientId}. */
+    public UUID resolveClientId(UUID clientId) {
+        return topicIndex.idsByAlias().getOrDefault(clientId, clientId);
+    }
+
+    /** Finds a topic by an ID from Kafka's protocol. */
+    public @Nullable Topic findVisibleTopic(UUID clientId) {
+        Topic topic = topics.get(resolveClientId(clientId));
+        return topic != null && !topic.isHidden() && topic.getClientId().equals(clientId) ? topic : null;
+    }
+
+    /** Like {@link #isTopicDeleted}, but also true if the topic is hidden, or has another client ID by now. */
+    public boolean isDeletedForClients(UUID clientId) {
+        return topics.containsKey(resolveClientId(clientId))
+                ? findVisibleTopic(clientId) == null
+                : deletedTopics.containsId(clientId);
+    }
+
+    /** Also finds a hidden topic. */
     public @Nullable Topic findTopic(UUID topicId) {
         return topics.get(topicId);
     }
 
+    /** Finds no hidden topic. */
     public @Nullable Topic findTopic(String name) {
-        UUID topicId = topicIdsByName.get(name);
+        UUID topicId = topicIndex.idsByName().get(name);
         return topicId == null ? null : topics.get(topicId);
     }
 
-    /** R12: returns true only on committed evidence, never for a topic that is newer than this image or from another history. */
+    /** R12: returns true only on committed evidence, never for a topic that is hidden, newer than this image or from another history. */
     public boolean isTopicDeleted(UUID topicId) {
-        return !topics.containsKey(topicId) && deletedTopics.containsId(topicId);
+        return !topics.containsKey(resolveClientId(topicId)) && deletedTopics.containsId(topicId);
     }
 
     public DeletedNames getDeletedNames() {
@@ -224,7 +258,7 @@ public final class MetadataImage {
         UUID newClusterId = clusterId;
         PSortedMap<Integer, BrokerState> newBrokers = brokers;
         PSortedMap<UUID, Topic> newTopics = topics;
-        PSortedMap<String, UUID> newTopicIds = topicIdsByName;
+        TopicIndex newTopicIndex = topicIndex;
         DeletedTopics newDeletedTopics = deletedTopics;
         SecurityImage newSecurity = security;
         long newThrottle = reassignmentThrottle;
@@ -247,34 +281,34 @@ public final class MetadataImage {
                 case MetadataRecord.SetFirstFlaggedProducerId(long producerId) ->
                     newFirstFlaggedProducerId = producerId;
                 case MetadataRecord.SetReassignmentThrottle(long bytesPerSecond) -> newThrottle = bytesPerSecond;
-                case MetadataRecord.SetClusterSettings(ClusterSettings settings) -> {
+                case MetadataRecord.SetClusterSettings(ClusterSettings settings, long timeMs) -> {
                     newSettings = settings;
-                    newTopics = applyDefaults(newTopics, settings);
+                    newTopics = applyDefaults(newTopics, settings, timeMs);
                 }
                 case MetadataRecord.PutBroker(BrokerState broker) ->
                     newBrokers = newBrokers.plus(broker.identity().brokerId(), broker);
-                case MetadataRecord.PutUser user ->
-                    newSecurity = newSecurity.putUser(user.userName(), user.verifiers());
-                case MetadataRecord.StartProducerIdBinding _,
+                case MetadataRecord.PutUser _,
+                        MetadataRecord.StartProducerIdBinding _,
                         MetadataRecord.PutPrincipalIndex _,
-                        MetadataRecord.ClaimProducerId _ ->
-                    newSecurity = newSecurity.withProducerIdOwners(
-                            newSecurity.getProducerIdOwners().applyRecord(record));
-                case MetadataRecord.PutQuotas quotas ->
-                    newSecurity = newSecurity.putQuotas(quotas.entity(), quotas.values());
-                case MetadataRecord.SetDecoySecret(UUID secret) -> newSecurity = newSecurity.withDecoySecret(secret);
-                case MetadataRecord.PutAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, true);
-                case MetadataRecord.RemoveAcl(Acl acl) -> newSecurity = newSecurity.setAclPresent(acl, false);
+                        MetadataRecord.ClaimProducerId _,
+                        MetadataRecord.PutQuotas _,
+                        MetadataRecord.SetDecoySecret _,
+                        MetadataRecord.PutAcl _,
+                        MetadataRecord.RemoveAcl _ -> newSecurity = applySecurityRecord(newSecurity, record);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
                 case MetadataRecord.PutTopic topic -> {
-                    newTopics = putTopic(newTopics, topic, newSettings);
-                    newTopicIds = newTopicIds.plus(topic.name(), topic.topicId());
+                    Topic existing = newTopics.get(topic.topicId());
+                    Topic changed = putTopic(existing, topic, newSettings);
+                    newTopics = newTopics.plus(changed.id(), changed);
+                    newTopicIndex =
+                            (existing == null ? newTopicIndex : newTopicIndex.removeTopic(existing)).addTopic(changed);
                 }
                 case MetadataRecord.RemoveTopic(UUID topicId) -> {
                     Topic existing = newTopics.get(topicId);
                     if (existing != null) {
                         newTopics = newTopics.minus(topicId);
-                        newTopicIds = newTopicIds.minus(existing.name());
+                        newTopicIndex = newTopicIndex.removeTopic(existing);
+                        newDeletedTopics = newDeletedTopics.addAliases(existing);
                     }
                     newDeletedTopics = newDeletedTopics.addId(topicId);
                 }
@@ -296,7 +330,7 @@ public final class MetadataImage {
                 newClusterId,
                 newBrokers,
                 newTopics,
-                newTopicIds,
+                newTopicIndex,
                 newDeletedTopics,
                 newSecurity,
                 newThrottle,
@@ -338,34 +372,51 @@ public final class MetadataImage {
         return new ImageRecordList(records, List.copyOf(topics.values()), deletedTopics.listRetirements());
     }
 
-    private static PSortedMap<UUID, Topic> putTopic(
-            PSortedMap<UUID, Topic> oldTopics, MetadataRecord.PutTopic record, ClusterSettings defaults) {
-        Topic existing = oldTopics.get(record.topicId());
-        TopicConfig config = shareDefaults(record.config(), defaults);
-        Topic topic = existing == null
-                ? new Topic(record.topicId(), record.name(), config, PartitionList.EMPTY, record.firstEpoch())
-                : new Topic(record.topicId(), record.name(), config, existing.partitions(), existing.firstEpoch());
-        return oldTopics.plus(topic.id(), topic);
+    private static SecurityImage applySecurityRecord(SecurityImage image, MetadataRecord record) {
+        return switch (record) {
+            case MetadataRecord.PutUser user -> image.putUser(user.userName(), user.verifiers());
+            case MetadataRecord.PutQuotas quotas -> image.putQuotas(quotas.entity(), quotas.values());
+            case MetadataRecord.SetDecoySecret(UUID secret) -> image.withDecoySecret(secret);
+            case MetadataRecord.PutAcl(Acl acl) -> image.setAclPresent(acl, true);
+            case MetadataRecord.RemoveAcl(Acl acl) -> image.setAclPresent(acl, false);
+            default -> image.withProducerIdOwners(image.getProducerIdOwners().applyRecord(record));
+        };
+    }
+
+    private static Topic putTopic(@Nullable Topic existing, MetadataRecord.PutTopic record, ClusterSettings defaults) {
+        return new Topic(
+                record.topicId(),
+                record.name(),
+                shareDefaults(record.config(), defaults),
+                existing == null ? PartitionList.EMPTY : existing.partitions(),
+                existing == null ? record.firstEpoch() : existing.firstEpoch(),
+                existing == null || record.undeleteState() != null ? record.undeleteState() : existing.undeleteState());
     }
 
     private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
         PartitionList partitions = ((PartitionList) topic.partitions()).withState(partitionIndex, state);
-        return new Topic(topic.id(), topic.name(), topic.config(), partitions, topic.firstEpoch());
+        return new Topic(
+                topic.id(), topic.name(), topic.config(), partitions, topic.firstEpoch(), topic.undeleteState());
     }
 
     /** The internal topic inherits nothing: retention would delete committed offsets. */
-    private static PSortedMap<UUID, Topic> applyDefaults(PSortedMap<UUID, Topic> oldTopics, ClusterSettings defaults) {
+    private static PSortedMap<UUID, Topic> applyDefaults(
+            PSortedMap<UUID, Topic> oldTopics, ClusterSettings defaults, long timeMs) {
         PSortedMap<UUID, Topic> newTopics = oldTopics;
         for (Topic topic : oldTopics.values()) {
             if (!topic.isInternal()) {
+                TopicConfig config = topic.config().withDefaults(defaults);
                 newTopics = newTopics.plus(
                         topic.id(),
                         new Topic(
                                 topic.id(),
                                 topic.name(),
-                                topic.config().withDefaults(defaults),
+                                config,
                                 topic.partitions(),
-                                topic.firstEpoch()));
+                                topic.firstEpoch(),
+                                config.hasLowerLimitThan(topic.config())
+                                        ? topic.getUndeleteState().withLoweredLimit(timeMs)
+                                        : topic.undeleteState()));
             }
         }
         return newTopics;

@@ -11,6 +11,7 @@ import io.epochlog.runtime.codec.WireTag;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link MetadataImage}. */
 public sealed interface MetadataRecord {
@@ -23,19 +24,29 @@ public sealed interface MetadataRecord {
     @WireTag(3)
     record RemoveBroker(int brokerId) implements MetadataRecord {}
 
-    /** Creates a topic without partitions, or changes its settings. Only the creation sets {@link Topic#firstEpoch}. */
+    /**
+     * Creates a topic without partitions, or changes it. Only the creation sets {@link Topic#firstEpoch}.
+     *
+     * @param undeleteState null keeps the topic's state
+     */
     @WireTag(4)
     record PutTopic(
             UUID topicId,
             String name,
             TopicConfig config,
-            @Since(3) int firstEpoch) implements MetadataRecord {
+            @Since(3) int firstEpoch,
+            @Since(4) @Nullable UndeleteState undeleteState)
+            implements MetadataRecord {
+        public PutTopic(UUID topicId, String name, TopicConfig config, int firstEpoch) {
+            this(topicId, name, config, firstEpoch, null);
+        }
+
         public PutTopic(UUID topicId, String name, TopicConfig config) {
             this(topicId, name, config, 0);
         }
     }
 
-    /** Deletes a topic. The image keeps the ID until it is retired, as the explicit order to delete its data (R12). */
+    /** Deletes a topic for good. The image keeps the ID until it is retired, as the explicit order to delete its data (R12). */
     @WireTag(5)
     record RemoveTopic(UUID topicId) implements MetadataRecord {}
 
@@ -115,10 +126,18 @@ public sealed interface MetadataRecord {
     @Since(4)
     record RetireTopicNames(List<String> topicNames, long endOffset) implements MetadataRecord {}
 
-    /** Sets the defaults of new and existing topics. A record for each topic would not fit in one log entry. */
+    /**
+     * Sets the defaults of new and existing topics. A record for each topic would not fit in one log entry.
+     *
+     * @param timeMs the {@link UndeleteState#limitLoweredTimeMs} of the topics whose retention this lowers
+     */
     @WireTag(440)
     @Since(4)
-    record SetClusterSettings(ClusterSettings settings) implements MetadataRecord {}
+    record SetClusterSettings(ClusterSettings settings, long timeMs) implements MetadataRecord {
+        public SetClusterSettings(ClusterSettings settings) {
+            this(settings, 0);
+        }
+    }
 
     /** Replaces an entity's quotas: decimal values by {@link QuotaType#getKey}. An empty map deletes the entity. */
     @WireTag(460)

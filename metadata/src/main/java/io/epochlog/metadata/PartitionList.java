@@ -49,7 +49,8 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
                 readGaps(reader),
                 reader.readInt(),
                 (flags & HAS_SHARDS) != 0 ? readIntegers(reader) : List.of(),
-                (flags & HAS_SHARDS) != 0 ? readIntegers(reader) : List.of());
+                (flags & HAS_SHARDS) != 0 ? readIntegers(reader) : List.of(),
+                readHiddenRanges(reader));
     }
 
     /** Replaces a partition, or appends one if {@code index} equals the size. */
@@ -89,6 +90,10 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
         if (hasShards) {
             writeIntegers(writer, state.shardIndexes());
             writeIntegers(writer, state.targetShardIndexes());
+        }
+        writer.writeLong(state.hiddenRanges().size());
+        for (HiddenRange range : state.hiddenRanges()) {
+            writer.writeLong(range.endOffset()).writeLong(range.deletionTimeMs());
         }
         byte[] bytes = new byte[writer.getSize()];
         writer.toBuffer().get(bytes);
@@ -132,5 +137,13 @@ final class PartitionList extends AbstractList<PartitionState> implements Random
             gaps[index] = new OffsetGap(reader.readInt(), reader.readLong(), reader.readLong(), reader.readLong());
         }
         return List.of(gaps);
+    }
+
+    private static List<HiddenRange> readHiddenRanges(WireReader reader) {
+        HiddenRange[] ranges = new HiddenRange[reader.readCount()];
+        for (int index = 0; index < ranges.length; index++) {
+            ranges[index] = new HiddenRange(reader.readLong(), reader.readLong());
+        }
+        return List.of(ranges);
     }
 }

@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param lastStart the latest committed StartEpoch, or null; the leader has started if its epoch equals {@code epoch}
  * @param lastForcedEpoch the latest epoch that a forced election assigned, or -1 (R9)
  * @param lastRecoveryEpoch the latest epoch that a recovery election assigned, or -1 (R9)
- * @param minLogStartOffset an operator deleted the records below this offset; every leader removes them before it serves
+ * @param minLogStartOffset the records below this offset are deleted for good; every leader removes them before it serves
  * @param offsetGaps one for each election that was forced at feature version 2 or later, oldest first
  * @param originalReplicaCount how many leading {@code replicas} predate the reassignment in progress; 0 if none or unknown
  * @param shardIndexes the shard of each of {@code replicas} on its broker; empty if all are 0
  * @param targetShardIndexes likewise for {@code targetReplicas}
+ * @param hiddenRanges R17: the deleted records above {@code minLogStartOffset}, in ascending order
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -38,7 +39,8 @@ public record PartitionState(
         @Since(2) List<OffsetGap> offsetGaps,
         @Since(3) int originalReplicaCount,
         @Since(4) List<Integer> shardIndexes,
-        @Since(4) List<Integer> targetShardIndexes) {
+        @Since(4) List<Integer> targetShardIndexes,
+        @Since(4) List<HiddenRange> hiddenRanges) {
     /** The least number of replicas of a partition. */
     public static final int MIN_REPLICA_COUNT = TopicConfig.MIN_REPLICA_COUNT;
 
@@ -74,6 +76,7 @@ public record PartitionState(
                 offsetGaps,
                 0,
                 List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -92,7 +95,8 @@ public record PartitionState(
                 offsetGaps,
                 originalReplicaCount,
                 newShardIndexes,
-                targetShardIndexes);
+                targetShardIndexes,
+                hiddenRanges);
     }
 
     /** Returns the shard that holds the broker's replica, or -1 if {@code brokerId} is not among {@code replicas}. */
@@ -114,6 +118,13 @@ public record PartitionState(
     /** Like {@link #getShardIndex}, for {@link #getFinalReplicas}. */
     public int getFinalShardIndex(int brokerId) {
         return targetReplicas.isEmpty() ? getShardIndex(brokerId) : getTargetShardIndex(brokerId);
+    }
+
+    /** Returns the offset below which the records are deleted for clients, whether or not they can be restored. */
+    public long getVisibleStartOffset() {
+        return hiddenRanges.isEmpty()
+                ? minLogStartOffset
+                : hiddenRanges.getLast().endOffset();
     }
 
     /** Returns the assignment that the partition has, or is moving to. */

@@ -67,7 +67,10 @@ class PartitionListTest {
                         .toList(),
                 random.nextInt(),
                 random.ints(random.nextInt(4), 0, 3).boxed().toList(),
-                random.ints(random.nextInt(4), 0, 3).boxed().toList());
+                random.ints(random.nextInt(4), 0, 3).boxed().toList(),
+                Stream.generate(() -> new HiddenRange(random.nextLong(), random.nextLong()))
+                        .limit(random.nextInt(3))
+                        .toList());
     }
 
     private BrokerIncarnation createMember() {

@@ -3,10 +3,12 @@ package io.epochlog.controller.election;
 import io.epochlog.controller.common.ElectionKind;
 import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.HiddenRange;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,8 @@ public final class PartitionTransitions {
                         : state.offsetGaps(),
                 state.originalReplicaCount(),
                 state.shardIndexes(),
-                state.targetShardIndexes());
+                state.targetShardIndexes(),
+                state.hiddenRanges());
     }
 
     /** Every record so far is less than the increment above the last epoch's start or above an earlier gap. */
@@ -62,7 +65,7 @@ public final class PartitionTransitions {
         long endOffset = computeOffsetBound(state);
         return Stream.concat(
                         state.offsetGaps().stream(),
-                        Stream.of(new OffsetGap(epoch, endOffset, endOffset, state.minLogStartOffset())))
+                        Stream.of(new OffsetGap(epoch, endOffset, endOffset, state.getVisibleStartOffset())))
                 .toList();
     }
 
@@ -86,7 +89,8 @@ public final class PartitionTransitions {
                 state.offsetGaps(),
                 targetReplicas.isEmpty() ? 0 : state.originalReplicaCount(),
                 replicas.stream().map(state::getCombinedShardIndex).toList(),
-                targetReplicas.stream().map(state::getTargetShardIndex).toList());
+                targetReplicas.stream().map(state::getTargetShardIndex).toList(),
+                state.hiddenRanges());
     }
 
     /** The assignment stays as it is, and so does the epoch. */
@@ -117,7 +121,8 @@ public final class PartitionTransitions {
                 state.shardIndexes(),
                 targetReplicas.stream()
                         .map(brokerId -> Math.max(0, state.getCombinedShardIndex(brokerId)))
-                        .toList());
+                        .toList(),
+                state.hiddenRanges());
     }
 
     /** R3. {@code lineage} does not contain {@code start} yet. */
@@ -126,11 +131,13 @@ public final class PartitionTransitions {
         // Without a gap, a forced election can restart the log below the deleted offset, and its new records are not
         // deleted.
         long nextRecordOffset = Math.max(start.startOffset(), state.getGaps().getMinRecordOffset());
+        long minLogStartOffset = Math.min(state.minLogStartOffset(), nextRecordOffset);
         return changeIsr(
                 state,
                 isr,
                 start,
-                Math.min(state.minLogStartOffset(), nextRecordOffset),
+                minLogStartOffset,
+                clampRanges(state.hiddenRanges(), minLogStartOffset, nextRecordOffset),
                 locateGaps(state.offsetGaps(), start, lineage));
     }
 
@@ -150,7 +157,8 @@ public final class PartitionTransitions {
     }
 
     public static PartitionState changeIsr(PartitionState state, List<BrokerIncarnation> isr) {
-        return changeIsr(state, isr, state.lastStart(), state.minLogStartOffset(), state.offsetGaps());
+        return changeIsr(
+                state, isr, state.lastStart(), state.minLogStartOffset(), state.hiddenRanges(), state.offsetGaps());
     }
 
     private static PartitionState changeIsr(
@@ -158,6 +166,7 @@ public final class PartitionTransitions {
             List<BrokerIncarnation> isr,
             @Nullable LineageEntry lastStart,
             long minLogStartOffset,
+            List<HiddenRange> hiddenRanges,
             List<OffsetGap> offsetGaps) {
         return new PartitionState(
                 state.replicas(),
@@ -173,25 +182,34 @@ public final class PartitionTransitions {
                 offsetGaps,
                 state.originalReplicaCount(),
                 state.shardIndexes(),
-                state.targetShardIndexes());
+                state.targetShardIndexes(),
+                hiddenRanges);
     }
 
     public static PartitionState deleteRecords(PartitionState state, long minLogStartOffset) {
-        return new PartitionState(
-                state.replicas(),
-                state.targetReplicas(),
-                state.leader(),
-                state.epoch(),
-                state.version() + 1,
-                state.isr(),
-                state.lastStart(),
-                state.lastForcedEpoch(),
-                state.lastRecoveryEpoch(),
-                minLogStartOffset,
-                state.offsetGaps(),
-                state.originalReplicaCount(),
-                state.shardIndexes(),
-                state.targetShardIndexes());
+        return changeLogStart(
+                state, minLogStartOffset, clampRanges(state.hiddenRanges(), minLogStartOffset, Long.MAX_VALUE));
+    }
+
+    public static PartitionState changeHiddenRanges(PartitionState state, List<HiddenRange> hiddenRanges) {
+        return changeLogStart(state, state.minLogStartOffset(), hiddenRanges);
+    }
+
+    private static PartitionState changeLogStart(
+            PartitionState state, long minLogStartOffset, List<HiddenRange> hiddenRanges) {
+        return changeIsr(state, state.isr(), state.lastStart(), minLogStartOffset, hiddenRanges, state.offsetGaps());
+    }
+
+    /** Returns the parts of {@code ranges} from {@code startOffset} up to {@code endOffset}. */
+    private static List<HiddenRange> clampRanges(List<HiddenRange> ranges, long startOffset, long endOffset) {
+        List<HiddenRange> clamped = new ArrayList<>();
+        for (HiddenRange range : ranges) {
+            long rangeEnd = Math.min(range.endOffset(), endOffset);
+            if (rangeEnd > (clamped.isEmpty() ? startOffset : clamped.getLast().endOffset())) {
+                clamped.add(new HiddenRange(rangeEnd, range.deletionTimeMs()));
+            }
+        }
+        return List.copyOf(clamped);
     }
 
     /** R5: the new version tells the leader that its proposal can never succeed. */

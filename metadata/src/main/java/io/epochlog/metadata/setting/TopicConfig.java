@@ -85,6 +85,13 @@ public record TopicConfig(
         return getRetentionMs() >= 0 || getRetentionBytes() >= 0;
     }
 
+    /** Returns whether records can be due under these settings that were not under {@code previous}. */
+    public boolean hasLowerLimitThan(TopicConfig previous) {
+        // As an unsigned number, -1 for no limit is the highest.
+        return Long.compareUnsigned(getRetentionMs(), previous.getRetentionMs()) < 0
+                || Long.compareUnsigned(getRetentionBytes(), previous.getRetentionBytes()) < 0;
+    }
+
     /** Returns whether retention can be the cause of a leader's log start. */
     public boolean mayHaveExpiredRecords() {
         return hadRetentionLimit || hasRetentionLimit();
