@@ -1,100 +1,119 @@
 package io.epochlog.broker;
 
-import io.epochlog.controller.client.BrokerDiskStatus;
 import io.epochlog.controller.client.ControllerClient;
-import io.epochlog.groups.GroupCoordinator;
-import io.epochlog.kafka.KafkaApi;
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.ControllerChannel;
-import io.epochlog.metadata.disk.WalPosition;
-import io.epochlog.replication.ReplicaManager;
-import io.epochlog.replication.repair.AssignedRepairPeers;
+import io.epochlog.replication.SharedReplication;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.WalLogStore;
 import io.epochlog.storage.api.LogStore;
-import io.epochlog.storage.api.RepairPeers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A whole broker on a {@link NodeRuntime}. The server and the simulator both run this class. */
+/**
+ * A whole broker, with one shard for each {@link NodeRuntime}. The server and the simulator both run this class. Confined to the
+ * state thread of shard 0, except where noted.
+ */
 public final class BrokerNode {
     private static final long READINESS_STALL_TIMEOUT_MS = 1_000;
 
     private final EventLoop loop;
-    private final LogStore store;
+    private final BrokerSettings settings;
+    private final SharedReplication sharedReplication = new SharedReplication();
+    private final ShardSet shards;
+    private final ShardHealth health;
     private final ControllerClient controller;
-    private final ReplicaManager replicas;
-    private final KafkaApi kafkaApi;
+    private final BrokerShard firstShard;
+    private final Consumer<BrokerNode> onStarted;
     private @Nullable RestartProgress restartProgress;
 
-    private BrokerNode(NodeRuntime runtime, BrokerSettings settings, LogStore store) {
-        this.store = store;
+    private BrokerNode(
+            NodeRuntime runtime, BrokerSettings settings, WalLogStore store, Consumer<BrokerNode> onStarted) {
+        this.settings = settings;
+        this.onStarted = onStarted;
         loop = runtime.loop();
+        shards = new ShardSet(loop);
+        health = new ShardHealth(loop, store, settings.controllerClient().heartbeatIntervalMs());
         controller = new ControllerClient(
-                runtime,
-                settings.controllers(),
-                settings.profile(),
-                settings.controllerClient(),
-                new DiskStatus(store));
-        // The first listener, so that the store accepts an operation of a new version before any other listener starts
-        // one.
-        controller.addMetadataListener(
-                update -> store.raiseFeatureVersion(update.image().getFeatureVersion()));
-        replicas = new ReplicaManager(runtime, settings.replication(), controller, store);
-        GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
-        kafkaApi = new KafkaApi(
-                runtime, settings.kafkaApi(), controller, replicas, store, groups, groups.getTransactionService());
+                runtime, settings.controllers(), settings.profile(), settings.controllerClient(), health);
+        firstShard = new BrokerShard(runtime, settings, controller, store, sharedReplication, null);
+        runtime.metrics()
+                .registerGauge(
+                        "shards", "Shards of this broker, including offline ones.", settings.profile()::shardCount);
+        runtime.metrics()
+                .registerGauge(
+                        "offline_shards",
+                        "Shards whose disk was unusable at the start.",
+                        settings.profile().offlineShardIndexes()::size);
     }
 
-    /** Recovers the store, which blocks, and begins to register. Call on the state thread. */
-    public static BrokerNode start(NodeRuntime runtime, BrokerSettings settings) throws IOException {
-        WalLogStore store = WalLogStore.open(runtime, settings.storage());
-        BrokerNode node = new BrokerNode(runtime, settings, store);
-        RepairPeers peers =
-                new AssignedRepairPeers(runtime, node.controller, node.replicas, store, store.getRepairSource());
-        store.startRepairs(peers, settings.scrub(), runtime.metrics());
-        ObservedLineages observedLineages =
-                new ObservedLineages(runtime, node.controller.getDecoderLoop(), ObservedLineages.MAX_ENTRY_COUNT);
-        node.controller.setDecoderListener(observedLineages::applyUpdate);
-        IncarnationCycle cycle = new IncarnationCycle(node.store, node.controller, node.replicas, observedLineages);
-        node.store.setListener(cycle);
-        store.startFileMonitors();
-        if (!settings.profile().listenerEndpoints().isEmpty()) {
-            runtime.loop()
-                    .repeatEveryMs(
-                            ListenerReporter.INTERVAL_MS,
-                            new ListenerReporter(node.controller, settings.profile())::reportMissingListeners);
+    /**
+     * Recovers each store on its shard's thread, which blocks them, and begins to register. Call on the thread of shard 0, where
+     * {@code onStarted} runs once all are recovered, possibly inside the call.
+     *
+     * @param runtimes those of the online shards of {@code settings.profile()}, in ascending order
+     */
+    public static void start(List<NodeRuntime> runtimes, BrokerSettings settings, Consumer<BrokerNode> onStarted) {
+        List<Integer> shardIndexes =
+                runtimes.stream().map(NodeRuntime::shardIndex).toList();
+        Invariants.checkState(
+                shardIndexes.equals(settings.profile().listOnlineShardIndexes()),
+                "shardIndexes=%s differ from profile=%s",
+                shardIndexes,
+                settings.profile());
+        NodeRuntime firstRuntime = runtimes.getFirst();
+        AtomicReference<BrokerNode> started = new AtomicReference<>();
+        for (NodeRuntime runtime : runtimes.subList(1, runtimes.size())) {
+            runtime.loop().execute(() -> {
+                WalLogStore store = openStore(runtime, settings);
+                firstRuntime
+                        .loop()
+                        .execute(() -> Objects.requireNonNull(started.get()).createShard(runtime, store));
+            });
         }
-        cycle.register();
-        return node;
+        BrokerNode node = new BrokerNode(firstRuntime, settings, openStore(firstRuntime, settings), onStarted);
+        started.set(node);
+        node.addShard(node.firstShard);
     }
 
-    /** Accepts a Kafka client. Any thread may call this. */
+    /** Accepts a Kafka client on shard 0, from where it can move. Any thread may call this. */
     public ClientSession openSession(ClientConnection connection) {
-        return kafkaApi.openSession(connection);
+        return firstShard.getKafkaApi().openSession(connection);
     }
 
-    /** Hands over leaderships and leaves ISRs, then runs {@code onReady} to end the process. Call on the state thread. */
+    /** Hands over leaderships and leaves ISRs, then runs {@code onReady} to end the process. */
     public void prepareStop(Runnable onReady) {
         prepareStop(() -> {}, onReady);
     }
 
     /** Also runs {@code portCloser} before it disconnects the clients, which would otherwise reconnect. */
     public void prepareStop(Runnable portCloser, Runnable onReady) {
-        new GracefulStop(loop, controller, store, kafkaApi, portCloser, onReady).start();
+        new GracefulStop(loop, controller, shards, portCloser, onReady).start();
     }
 
+    /** The other shards begin and end an incarnation a moment after shard 0. */
     public boolean isServing() {
-        return replicas.isServing();
+        return firstShard.getReplicas().isServing();
     }
 
-    /** Returns whether the store takes records. A broker is ready only while it does, and is serving. */
+    /** Returns whether all stores take records. A broker is ready only while they do, and it is serving. */
     public boolean canAppend() {
-        return !store.isDiskFull() && store.getAppendStallMs() < READINESS_STALL_TIMEOUT_MS;
+        return !health.isAnyDiskFull() && health.getAppendStallMs() < READINESS_STALL_TIMEOUT_MS;
+    }
+
+    /** Returns for how long the thread of some shard above 0 has been blocked. */
+    public long getLoopStallMs() {
+        return health.getLoopStallMs();
     }
 
     /** Returns whether the broker can append and has resumed its work since its start, so that another may be stopped. */
@@ -109,32 +128,84 @@ public final class BrokerNode {
         return restartProgress.checkComplete(controller.getImage(), loop.getMonotonicMs());
     }
 
-    public LogStore getStore() {
-        return store;
-    }
-
     public ControllerChannel getController() {
         return controller;
     }
 
-    public LocalReplicas getReplicas() {
-        return replicas;
+    /** Returns those of the online shards. */
+    public List<Integer> listShardIndexes() {
+        return settings.profile().listOnlineShardIndexes();
     }
 
-    private record DiskStatus(LogStore store) implements BrokerDiskStatus {
-        @Override
-        public WalPosition getDurableWalPosition() {
-            return store.getDurableWalPosition();
-        }
+    /** The result is confined to the thread of that shard. */
+    public ControllerChannel getController(int shardIndex) {
+        return shards.getShard(shardIndex).getController();
+    }
 
-        @Override
-        public long getAppendStallMs() {
-            return store.getAppendStallMs();
-        }
+    /** The result is confined to the thread of that shard. */
+    public LogStore getStore(int shardIndex) {
+        return shards.getShard(shardIndex).getStore();
+    }
 
-        @Override
-        public boolean isDiskFull() {
-            return store.isDiskFull();
+    /** The result is confined to the thread of that shard. */
+    public LocalReplicas getReplicas(int shardIndex) {
+        return shards.getShard(shardIndex).getReplicas();
+    }
+
+    private static WalLogStore openStore(NodeRuntime runtime, BrokerSettings settings) {
+        try {
+            return WalLogStore.open(runtime, settings.storage());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(
+                    "cannot open the store of shardIndex=" + runtime.shardIndex() + ": " + failure, failure);
+        }
+    }
+
+    private void createShard(NodeRuntime runtime, WalLogStore store) {
+        ControllerChannel channel = controller.createShardChannel(runtime);
+        runtime.loop().execute(() -> {
+            BrokerShard shard = new BrokerShard(runtime, settings, channel, store, sharedReplication, firstShard);
+            loop.execute(() -> addShard(shard));
+        });
+    }
+
+    private void addShard(BrokerShard shard) {
+        shards.addShard(shard);
+        if (shards.getShards().size() == listShardIndexes().size()) {
+            linkShards();
+        }
+    }
+
+    private void linkShards() {
+        ObservedLineages observedLineages = new ObservedLineages(
+                firstShard.getRuntime(), controller.getDecoderLoop(), ObservedLineages.MAX_ENTRY_COUNT);
+        controller.setDecoderListener(observedLineages::applyUpdate);
+        IncarnationCycle cycle = new IncarnationCycle(shards, controller, observedLineages);
+
+        shards.runOnShards(
+                shard -> {
+                    shard.startMonitors(
+                            shard.getRuntime().shardIndex() == 0
+                                    ? cycle::registerAgain
+                                    : () -> loop.execute(cycle::registerAgain));
+                },
+                () -> {
+                    startTimers();
+                    cycle.register();
+                    onStarted.accept(this);
+                });
+    }
+
+    private void startTimers() {
+        if (shards.getShards().size() > 1) {
+            health.observeShards(shards);
+            loop.repeatEveryMs(
+                    settings.controllerClient().heartbeatIntervalMs() / 2, () -> health.observeShards(shards));
+        }
+        if (!settings.profile().listenerEndpoints().isEmpty()) {
+            loop.repeatEveryMs(
+                    ListenerReporter.INTERVAL_MS,
+                    new ListenerReporter(controller, settings.profile())::reportMissingListeners);
         }
     }
 }

@@ -8,10 +8,11 @@ import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageSettings;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The settings of every part of a broker.
+ * The settings of every part of a broker. Sizes and limits apply to each shard.
  *
  * @param controllers the peer endpoints of the controllers, by node ID
  */
@@ -23,4 +24,16 @@ public record BrokerSettings(
         ControllerClientSettings controllerClient,
         ReplicationSettings replication,
         GroupSettings groups,
-        KafkaApiSettings kafkaApi) {}
+        KafkaApiSettings kafkaApi) {
+    public BrokerSettings withShards(int shardCount, List<Integer> offlineShardIndexes) {
+        return new BrokerSettings(
+                controllers,
+                profile.withShards(shardCount, offlineShardIndexes),
+                storage,
+                scrub,
+                controllerClient,
+                replication,
+                groups,
+                kafkaApi);
+    }
+}

@@ -1,6 +1,5 @@
 package io.epochlog.broker;
 
-import io.epochlog.kafka.KafkaApi;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
@@ -8,9 +7,9 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.storage.api.LogStore;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,22 +34,14 @@ final class GracefulStop {
 
     private final EventLoop loop;
     private final ControllerChannel controller;
-    private final LogStore store;
-    private final KafkaApi kafkaApi;
+    private final ShardSet shards;
     private final Runnable portCloser;
     private final Runnable onReady;
 
-    GracefulStop(
-            EventLoop loop,
-            ControllerChannel controller,
-            LogStore store,
-            KafkaApi kafkaApi,
-            Runnable portCloser,
-            Runnable onReady) {
+    GracefulStop(EventLoop loop, ControllerChannel controller, ShardSet shards, Runnable portCloser, Runnable onReady) {
         this.loop = loop;
         this.controller = controller;
-        this.store = store;
-        this.kafkaApi = kafkaApi;
+        this.shards = shards;
         this.portCloser = portCloser;
         this.onReady = onReady;
     }
@@ -78,21 +69,28 @@ final class GracefulStop {
     }
 
     private void awaitDrain(BrokerIncarnation identity, long deadlineMs) {
-        MetadataImage image = controller.getImage();
-        if (countPartitions(state -> isMovePending(image, state, identity)) > 0 && loop.getMonotonicMs() < deadlineMs) {
-            loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitDrain(identity, deadlineMs));
-        } else {
-            sendRequest(
-                    new ControllerRequest.StopBroker(identity),
-                    () -> awaitIsrRemoval(identity, loop.getMonotonicMs() + STEP_TIMEOUT_MS));
-        }
+        countPartitions((image, state) -> isMovePending(image, state, identity), pendingCount -> {
+            if (pendingCount > 0 && loop.getMonotonicMs() < deadlineMs) {
+                loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitDrain(identity, deadlineMs));
+            } else {
+                sendRequest(
+                        new ControllerRequest.StopBroker(identity),
+                        () -> awaitIsrRemoval(identity, loop.getMonotonicMs() + STEP_TIMEOUT_MS));
+            }
+        });
     }
 
-    private long countPartitions(Predicate<PartitionState> condition) {
-        return store.listPartitions().stream()
-                .map(controller.getImage()::findPartition)
-                .filter(state -> state != null && condition.test(state))
-                .count();
+    /** Each shard has applied the current image by the time of {@code callback}. */
+    private void countPartitions(BiPredicate<MetadataImage, PartitionState> condition, LongConsumer callback) {
+        shards.sumOverShards(
+                shard -> {
+                    MetadataImage image = shard.getController().getImage();
+                    return shard.getStore().listPartitions().stream()
+                            .map(image::findPartition)
+                            .filter(state -> state != null && condition.test(image, state))
+                            .count();
+                },
+                callback);
     }
 
     /** No leadership can move while the whole cluster stops. */
@@ -105,27 +103,29 @@ final class GracefulStop {
     }
 
     private void awaitIsrRemoval(BrokerIncarnation identity, long deadlineMs) {
-        MetadataImage image = controller.getImage();
-        long pendingCount = countPartitions(state -> isRemovalPending(image, state, identity));
-        if (pendingCount > 0 && loop.getMonotonicMs() < deadlineMs) {
-            loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitIsrRemoval(identity, deadlineMs));
-        } else {
-            LOG.info("Broker {} has handed over and stops, with pendingIsrCount={}", identity, pendingCount);
-            loop.scheduleMs(REDIRECT_MS, () -> {
-                portCloser.run();
-                disconnectClients(MIN_DISCONNECTS_PER_STEP, MAX_DISCONNECT_STEP_COUNT);
-            });
-        }
+        countPartitions((image, state) -> isRemovalPending(image, state, identity), pendingCount -> {
+            if (pendingCount > 0 && loop.getMonotonicMs() < deadlineMs) {
+                loop.scheduleMs(POLL_INTERVAL_MS, () -> awaitIsrRemoval(identity, deadlineMs));
+            } else {
+                LOG.info("Broker {} has handed over and stops, with pendingIsrCount={}", identity, pendingCount);
+                loop.scheduleMs(REDIRECT_MS, () -> {
+                    portCloser.run();
+                    disconnectClients(MIN_DISCONNECTS_PER_STEP, MAX_DISCONNECT_STEP_COUNT);
+                });
+            }
+        });
     }
 
     private void disconnectClients(int disconnectCount, int remainingStepCount) {
-        int openCount = kafkaApi.closeSessions(disconnectCount);
-        if (openCount <= MIN_DISCONNECTS_PER_STEP || remainingStepCount == 0) {
-            onReady.run();
-        } else {
-            int nextCount = Math.max(MIN_DISCONNECTS_PER_STEP, openCount / remainingStepCount);
-            loop.scheduleMs(POLL_INTERVAL_MS, () -> disconnectClients(nextCount, remainingStepCount - 1));
-        }
+        int countPerShard = Math.ceilDiv(disconnectCount, shards.getShards().size());
+        shards.sumOverShards(shard -> shard.closeSessions(countPerShard), openCount -> {
+            if (openCount <= MIN_DISCONNECTS_PER_STEP || remainingStepCount == 0) {
+                onReady.run();
+            } else {
+                int nextCount = (int) Math.max(MIN_DISCONNECTS_PER_STEP, openCount / remainingStepCount);
+                loop.scheduleMs(POLL_INTERVAL_MS, () -> disconnectClients(nextCount, remainingStepCount - 1));
+            }
+        });
     }
 
     /** R4: a member leaves the ISR only if two live ones remain, which is not so when the whole cluster stops. */

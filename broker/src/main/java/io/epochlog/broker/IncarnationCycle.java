@@ -4,44 +4,41 @@ import io.epochlog.controller.client.ControllerClient;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.disk.DiskReport;
-import io.epochlog.replication.ReplicaManager;
-import io.epochlog.storage.api.LogStore;
-import io.epochlog.storage.api.StorageListener;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R2: takes a broker through a registration at start, and again whenever it finds damage. The order is what makes the
- * evidence trustworthy: stop changing logs, report, wait for the commit, discard what is damaged, and only then serve.
+ * R2: takes a broker through a registration at start, and again whenever a shard finds damage. The order is what makes the
+ * evidence trustworthy: stop changing logs, report, wait for the commit, discard what is damaged, and only then serve. Each
+ * step is a barrier for all shards, because they share one incarnation. Confined to the thread of shard 0.
  */
-final class IncarnationCycle implements StorageListener {
+final class IncarnationCycle {
     private static final Logger LOG = LoggerFactory.getLogger(IncarnationCycle.class);
 
-    private final LogStore store;
+    /** {@code sentReport} also names the logs that are about to be emptied. */
+    private record Evidence(DiskReport storeReport, DiskReport sentReport) {}
+
+    private final ShardSet shards;
     private final ControllerClient controller;
-    private final ReplicaManager replicas;
     private final ObservedLineages observedLineages;
-    private boolean registering;
+    private boolean registering = true;
     private boolean registrationDue;
 
-    IncarnationCycle(
-            LogStore store, ControllerClient controller, ReplicaManager replicas, ObservedLineages observedLineages) {
-        this.observedLineages = observedLineages;
-        this.store = store;
+    /** The first registration begins with {@link #register}. */
+    IncarnationCycle(ShardSet shards, ControllerClient controller, ObservedLineages observedLineages) {
+        this.shards = shards;
         this.controller = controller;
-        this.replicas = replicas;
+        this.observedLineages = observedLineages;
         controller.setRecoveryListener(this::registerAgain);
-        replicas.getPlannedLosses().setRegistrationTask(this::registerAgain);
     }
 
-    @Override
-    public void handleDamage() {
-        registerAgain();
-    }
-
-    private void registerAgain() {
+    void registerAgain() {
         registrationDue = true;
         if (!registering) {
             register();
@@ -50,34 +47,68 @@ final class IncarnationCycle implements StorageListener {
 
     void register() {
         registering = true;
-        replicas.endIncarnation(() -> {
+        shards.awaitShards(IncarnationCycle::stopShard, () -> {
             registrationDue = false;
-            DiskReport report = store.getDiskReport();
-            controller.register(replicas.getPlannedLosses().addToReport(report), () -> recordRegistration(report));
+            shards.callShards(IncarnationCycle::collectEvidence, this::sendRegistration);
         });
     }
 
-    private void recordRegistration(DiskReport report) {
+    private static void stopShard(BrokerShard shard, Runnable onIdle) {
+        shard.getReplicas().endIncarnation(onIdle);
+    }
+
+    private static void collectEvidence(BrokerShard shard, Consumer<Evidence> callback) {
+        DiskReport report = shard.getStore().getDiskReport();
+        callback.accept(
+                new Evidence(report, shard.getReplicas().getPlannedLosses().addToReport(report)));
+    }
+
+    private void sendRegistration(Map<Integer, Evidence> evidence) {
+        Map<Integer, DiskReport> sentReports = new TreeMap<>();
+        evidence.forEach((shardIndex, entry) -> sentReports.put(shardIndex, entry.sentReport()));
+        controller.register(
+                sentReports,
+                () -> recordRegistration(shard -> Objects.requireNonNull(
+                                evidence.get(shard.getRuntime().shardIndex()))
+                        .storeReport()));
+    }
+
+    private void recordRegistration(Function<BrokerShard, DiskReport> reports) {
         BrokerIncarnation identity = Objects.requireNonNull(controller.getIdentity());
         UUID clusterId = Objects.requireNonNull(controller.getImage().getClusterId());
-        if (Generations.extractFromIncarnation(report.walPosition().incarnation())
-                < controller.getImage().getGeneration()) {
-            LineageReporter.reportLineages(
-                    store, observedLineages, controller, () -> beginIncarnation(clusterId, identity, report));
+        int generation = controller.getImage().getGeneration();
+        shards.awaitShards(
+                (shard, onDurable) -> {
+                    DiskReport report = reports.apply(shard);
+                    Runnable recorder = () ->
+                            shard.getStore().beginIncarnation(clusterId, identity.incarnation(), report, onDurable);
+                    if (Generations.extractFromIncarnation(report.walPosition().incarnation()) < generation) {
+                        reportLineages(shard, recorder);
+                    } else {
+                        recorder.run();
+                    }
+                },
+                () -> beginServing(identity));
+    }
+
+    private void reportLineages(BrokerShard shard, Runnable onSent) {
+        LineageReporter.reportLogs(shard.getStore(), shard.getController());
+        if (shard.getRuntime().shardIndex() == 0) {
+            LineageReporter.reportObservedLineages(observedLineages, controller, onSent);
         } else {
-            beginIncarnation(clusterId, identity, report);
+            onSent.run();
         }
     }
 
-    private void beginIncarnation(UUID clusterId, BrokerIncarnation identity, DiskReport report) {
-        store.beginIncarnation(clusterId, identity.incarnation(), report, () -> {
-            if (registrationDue) {
-                register();
-            } else {
-                registering = false;
-                replicas.beginIncarnation(identity);
-                LOG.info("Broker {} is serving as incarnation={}", identity.brokerId(), identity.incarnation());
-            }
-        });
+    private void beginServing(BrokerIncarnation identity) {
+        if (registrationDue) {
+            register();
+        } else {
+            registering = false;
+            shards.runOnShards(
+                    shard -> shard.getReplicas().beginIncarnation(identity),
+                    () -> LOG.info(
+                            "Broker {} is serving as incarnation={}", identity.brokerId(), identity.incarnation()));
+        }
     }
 }

@@ -27,13 +27,15 @@ final class LineageReporter {
     private LineageReporter() {}
 
     /** Call before any log is truncated. A lost request costs only precision: consumers are told an earlier divergence. */
-    static void reportLineages(
-            LogStore store, ObservedLineages observed, ControllerChannel controller, Runnable onSent) {
+    static void reportLogs(LogStore store, ControllerChannel controller) {
         sendEntries(
                 store.listPartitions(),
                 partitionId ->
                         listNewestEntries(store.getOrCreateLog(partitionId).getEpochHistory()),
                 controller);
+    }
+
+    static void reportObservedLineages(ObservedLineages observed, ControllerChannel controller, Runnable onSent) {
         observed.requestEntries(entries -> {
             sendEntries(entries.keySet(), partitionId -> entries.getOrDefault(partitionId, List.of()), controller);
             onSent.run();

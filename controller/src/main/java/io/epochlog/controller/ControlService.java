@@ -205,7 +205,8 @@ final class ControlService {
                                 heartbeat.imageIndex(),
                                 MetadataReport.NO_IMAGE,
                                 0,
-                                null));
+                                null,
+                                0));
             }
             if (message instanceof BrokerMessage.Ping ping) {
                 if (ping.requestsContacts()) {

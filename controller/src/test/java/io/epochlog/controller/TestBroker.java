@@ -98,15 +98,17 @@ public final class TestBroker implements BrokerDiskStatus {
 
     void registerIncarnation() {
         client.register(
-                new DiskReport(
-                        clusterId,
-                        directoryId,
-                        walPosition,
-                        metadataIndex,
-                        false,
-                        damagedPartitions,
-                        List.copyOf(provenProcessIds),
-                        null),
+                Map.of(
+                        0,
+                        new DiskReport(
+                                clusterId,
+                                directoryId,
+                                walPosition,
+                                metadataIndex,
+                                false,
+                                damagedPartitions,
+                                List.copyOf(provenProcessIds),
+                                null)),
                 () -> {
                     clusterId = client.getImage().getClusterId();
                     walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);

@@ -22,6 +22,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.call.ShardCalls;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.retention.RetentionRequest;
@@ -370,7 +371,8 @@ public final class CoordinatorFixture {
     }
 
     public Participants getTransactionParticipants() {
-        return new Participants(runtime, PartialFakes.adaptTo(ControllerChannel.class, this), _ -> null);
+        return new Participants(
+                runtime, PartialFakes.adaptTo(ControllerChannel.class, this), new ShardCalls<>(), _ -> null);
     }
 
     private void startBroker() {
@@ -379,6 +381,7 @@ public final class CoordinatorFixture {
         retentionChannel = new RetentionChannel(
                 runtime,
                 PartialFakes.adaptTo(ControllerChannel.class, this),
+                new ShardCalls<>(),
                 bound -> bound == RetentionRequest.Bound.HIGH_WATERMARK ? Map.copyOf(highWatermarks) : Map.of());
         coordinator = new GroupCoordinator(
                 runtime,

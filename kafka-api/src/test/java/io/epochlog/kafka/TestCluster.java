@@ -5,6 +5,7 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.ReplicaManager;
+import io.epochlog.replication.SharedReplication;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.node.NodeRuntime;
@@ -135,7 +136,8 @@ public final class TestCluster {
             throw new UncheckedIOException(e);
         }
         ScriptedController.Channel channel = controller.registerBroker(runtime);
-        ReplicaManager replicas = new ReplicaManager(runtime, ReplicationSettings.DEFAULTS, channel, store);
+        ReplicaManager replicas =
+                new ReplicaManager(runtime, ReplicationSettings.DEFAULTS, channel, store, new SharedReplication());
         store.setListener(new StorageListener() {
 
             @Override

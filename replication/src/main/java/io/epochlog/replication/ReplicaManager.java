@@ -14,8 +14,10 @@ import io.epochlog.replication.common.PlannedLosses;
 import io.epochlog.replication.common.ProposalSender;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.replication.common.ReplicationMetrics;
+import io.epochlog.replication.common.ShardActivities;
 import io.epochlog.replication.leader.Leader;
 import io.epochlog.replication.leader.LeaderSession;
+import io.epochlog.replication.leader.LeaderSet;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.retention.RetentionRequest;
@@ -36,7 +38,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entry point of replication on a broker. It serves between {@link #beginIncarnation} and {@link #endIncarnation},
+ * The entry point of replication on a shard. It serves between {@link #beginIncarnation} and {@link #endIncarnation},
  * and keeps no role, session or proposal from one incarnation to the next (R2). Confined to the state thread.
  */
 public final class ReplicaManager implements LocalReplicas {
@@ -47,6 +49,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final ReplicationSettings settings;
     private final ControllerChannel controller;
     private final LogStore store;
+    private final SharedReplication shared;
     private final ActiveClock clock;
     private final HeartbeatSchedule heartbeats;
     private final MedianClock medianClock;
@@ -63,7 +66,13 @@ public final class ReplicaManager implements LocalReplicas {
     private long lastConfirmedMs;
 
     public ReplicaManager(
-            NodeRuntime runtime, ReplicationSettings settings, ControllerChannel controller, LogStore store) {
+            NodeRuntime runtime,
+            ReplicationSettings settings,
+            ControllerChannel controller,
+            LogStore store,
+            SharedReplication shared) {
+        this.shared = shared;
+        store.listPartitions().forEach(partitionId -> shared.logHolders.addHolder(partitionId, runtime.shardIndex()));
         this.runtime = runtime;
         this.settings = settings;
         this.controller = controller;
@@ -76,8 +85,8 @@ public final class ReplicaManager implements LocalReplicas {
         plannedLosses = new PlannedLosses(runtime.loop());
         controller.addMetadataListener(update -> runIfServing(set -> set.applyUpdate(update)));
         runtime.network().listen(PeerService.REPLICATION, this::acceptFollower);
-        retentionChannel = new RetentionChannel(runtime, controller, this::listBounds);
-        transactionParticipants = new Participants(runtime, controller, this::findLeader);
+        retentionChannel = new RetentionChannel(runtime, controller, shared.retentionCalls, this::listBounds);
+        transactionParticipants = new Participants(runtime, controller, shared.transactionCalls, this::findLeader);
         leadershipListeners.add(transactionParticipants::handleLeadership);
         runtime.loop().repeatEveryMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
             clock.recordTick();
@@ -108,8 +117,8 @@ public final class ReplicaManager implements LocalReplicas {
                 set -> set.getLeaders().countLeaders(Leader::isUnderReplicated));
         registerGauge(
                 "stopped_replicas",
-                "Followers that stopped because their leader contradicts committed data.",
-                set -> set.getFollowers().countStoppedFollowers());
+                "Replicas that stopped because their leader contradicts committed data, or the metadata their shard.",
+                set -> set.getFollowers().countStoppedFollowers() + set.countMisplacedLogs());
         registerGauge(
                 "epoch_lookups_waiting_peak",
                 "Most epoch lookups that have waited at once for their epoch to start.",
@@ -150,7 +159,9 @@ public final class ReplicaManager implements LocalReplicas {
                         proposals,
                         plannedLosses,
                         retentionChannel,
-                        metrics),
+                        metrics,
+                        shared.activities),
+                shared.logHolders,
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
         replicas.applyImage(controller.getImage());
     }
@@ -183,7 +194,7 @@ public final class ReplicaManager implements LocalReplicas {
 
     @Override
     public boolean hasLeadership() {
-        return replicas != null && replicas.getLeaders().hasLeader();
+        return publishActivity().hasLeader();
     }
 
     @Override
@@ -191,15 +202,10 @@ public final class ReplicaManager implements LocalReplicas {
         if (replicas == null || replicas.getContext().isConfirmedByController()) {
             return false;
         }
-        if (replicas.getLeaders().isDeposed()) {
-            // A client asks its least busy connection for Metadata, and would keep learning from this broker that it
-            // leads.
-            return true;
-        }
-        long lastContactMs = Math.max(
-                replicas.getLeaders().getLastContactMs(),
-                replicas.getFollowers().getLastContactMs());
-        return clock.getActiveMs() - lastContactMs >= ReplicationSettings.CONFIRMATION_TIMEOUT_MS;
+        ShardActivities.Activity activity = publishActivity();
+        // A client asks its least busy connection for Metadata, and would keep learning from a deposed broker that it
+        // leads.
+        return (activity.fenced() && !activity.hasLeader()) || !activity.inContact();
     }
 
     /** It alternates, because the silent nodes may be down instead, and then no other broker can answer either. */
@@ -239,10 +245,28 @@ public final class ReplicaManager implements LocalReplicas {
         return offsets;
     }
 
+    /** Returns the activity of the whole broker. */
+    private ShardActivities.Activity publishActivity() {
+        ShardActivities.Activity activity = ShardActivities.Activity.NONE;
+        if (replicas != null) {
+            LeaderSet leaders = replicas.getLeaders();
+            long lastContactMs =
+                    Math.max(leaders.getLastContactMs(), replicas.getFollowers().getLastContactMs());
+            activity = new ShardActivities.Activity(
+                    leaders.hasLeader(),
+                    leaders.hasServingLeader(),
+                    leaders.isFencedSinceUpdate(),
+                    clock.getActiveMs() - lastContactMs < ReplicationSettings.CONFIRMATION_TIMEOUT_MS);
+        }
+        return shared.activities.publishActivity(runtime.shardIndex(), activity);
+    }
+
     private void reviewConfirmation() {
+        ShardActivities.Activity activity = publishActivity();
         unconfirmed = replicas != null
                 && !replicas.getContext().isConfirmedByController()
-                && replicas.getLeaders().hasOnlyUnconfirmedLeaders();
+                && activity.hasLeader()
+                && !activity.hasServingLeader();
         if (!unconfirmed) {
             lastConfirmedMs = clock.getActiveMs();
         }

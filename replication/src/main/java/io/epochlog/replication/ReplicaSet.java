@@ -9,6 +9,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.common.LogHolders;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.replication.follower.FollowerSet;
 import io.epochlog.replication.leader.Leader;
@@ -30,11 +31,12 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of one broker incarnation: gives each the role that the metadata assigns, and deletes data (R12). */
+/** The replicas of one shard in one incarnation: gives each the role that the metadata assigns, and deletes data (R12). */
 final class ReplicaSet {
     private final ReplicationContext context;
     private final Consumer<PartitionLeader> leadershipListener;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
+    private final ShardGuard guard;
     private final LeaderSet leaders;
     private final FollowerSet followers;
     private @Nullable Runnable closeCallback;
@@ -43,7 +45,8 @@ final class ReplicaSet {
 
     private boolean closed;
 
-    ReplicaSet(ReplicationContext context, Consumer<PartitionLeader> leadershipListener) {
+    ReplicaSet(ReplicationContext context, LogHolders holders, Consumer<PartitionLeader> leadershipListener) {
+        guard = new ShardGuard(context, holders);
         this.context = context;
         this.leadershipListener = leadershipListener;
         leaders = new LeaderSet(context);
@@ -62,6 +65,10 @@ final class ReplicaSet {
         return followers;
     }
 
+    int countMisplacedLogs() {
+        return guard.countMisplacedLogs();
+    }
+
     /** Applies the whole image, to the partitions that it assigns here and to the logs that are on disk. */
     void applyImage(MetadataImage image) {
         context.store().recordMetadataIndex(image.getIndex(), image.getHistory().getActivationStamp());
@@ -75,7 +82,7 @@ final class ReplicaSet {
         leaders.recordMetadataUpdate();
         MetadataImage image = update.image();
         context.store().recordMetadataIndex(image.getIndex(), image.getHistory().getActivationStamp());
-        unassignedIds.retainAll(replicas.keySet());
+        unassignedIds.removeIf(partitionId -> context.store().findLog(partitionId) == null);
         unassignedIds.stream()
                 .filter(update::hasChangedPartition)
                 .toList()
@@ -155,6 +162,25 @@ final class ReplicaSet {
     }
 
     private void applyPartition(MetadataImage image, PartitionId partitionId) {
+        PartitionState state = image.findPartition(partitionId);
+        boolean established = replicas.containsKey(partitionId) && !unassignedIds.contains(partitionId);
+        if (state == null || established || !isAssignedHere(state) || !guard.mayBeMoving(partitionId)) {
+            assignRole(image, partitionId);
+            return;
+        }
+        context.controller().awaitStableMetadata(() -> {
+            MetadataImage latestImage = context.controller().getImage();
+            PartitionState latestState = latestImage.findPartition(partitionId);
+            if (!closed
+                    && latestState != null
+                    && latestState.epoch() == state.epoch()
+                    && !guard.isLogElsewhere(partitionId, latestState)) {
+                assignRole(latestImage, partitionId);
+            }
+        });
+    }
+
+    private void assignRole(MetadataImage image, PartitionId partitionId) {
         Topic topic = image.findTopic(partitionId.topicId());
         PartitionState state = image.findPartition(partitionId);
         if (topic == null || state == null) {
@@ -164,7 +190,11 @@ final class ReplicaSet {
             }
             return;
         }
-        if (isAssignedHere(state)) {
+        if (guard.isLogMisplaced(partitionId, state)) {
+            unassignedIds.add(partitionId);
+            closeRole(partitionId, state.epoch());
+            return;
+        } else if (isAssignedHere(state)) {
             unassignedIds.remove(partitionId);
         } else {
             unassignedIds.add(partitionId);
@@ -174,8 +204,8 @@ final class ReplicaSet {
                 return;
             }
         }
-        Replica replica = replicas.computeIfAbsent(
-                partitionId, id -> new Replica(context.store().getOrCreateLog(id), this::handleRewrite));
+        Replica replica =
+                replicas.computeIfAbsent(partitionId, id -> new Replica(guard.getOrCreateLog(id), this::handleRewrite));
         Role role = replica.getRole();
         if (role != null && role.getEpoch() == state.epoch()) {
             role.handleMetadata(topic, state);
@@ -259,26 +289,32 @@ final class ReplicaSet {
 
     /** R16: a recovery could undo the removal and then count this log as intact, so it stays until the removal is stable. */
     private void deleteReplica(PartitionId partitionId, int knownEpoch) {
+        closeRole(partitionId, knownEpoch);
+        context.controller().awaitStableMetadata(() -> deleteLogIfUnused(partitionId));
+    }
+
+    private void closeRole(PartitionId partitionId, int knownEpoch) {
         Replica replica = replicas.get(partitionId);
         if (replica != null) {
             replica.closeRole(knownEpoch);
         }
-        context.controller().awaitStableMetadata(() -> deleteLogIfUnused(partitionId));
     }
 
-    /** Deletion evidence (R12): the topic's removal, or an assignment without this broker. An unknown topic is neither. */
+    /** Deletion evidence (R12): the topic's removal, or an assignment without this broker or shard. An unknown topic is neither. */
     private void deleteLogIfUnused(PartitionId partitionId) {
         MetadataImage image = context.controller().getImage();
         PartitionState state = image.findPartition(partitionId);
-        boolean removed = state == null ? image.isTopicDeleted(partitionId.topicId()) : !isAssignedHere(state);
+        boolean removed = state == null
+                ? image.isTopicDeleted(partitionId.topicId())
+                : !isAssignedHere(state) && !guard.isLogMisplaced(partitionId, state);
         Replica replica = replicas.get(partitionId);
         if (!closed && removed && (replica == null || replica.getRole() == null)) {
             replicas.remove(partitionId);
-            context.store().deleteLog(partitionId);
+            guard.deleteLog(partitionId);
         }
     }
 
     private boolean isAssignedHere(PartitionState state) {
-        return state.replicas().contains(context.identity().brokerId());
+        return context.isAssignedHere(state);
     }
 }

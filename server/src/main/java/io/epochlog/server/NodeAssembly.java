@@ -53,7 +53,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -169,9 +168,9 @@ final class NodeAssembly {
         ControllerSettings settings = config.applySettings(ControllerSettings.DEFAULTS);
         RaftSettings raftSettings = config.applySettings(RaftSettings.DEFAULTS);
         ControllerWarmUp.start(runtime);
-        return callOnStateLoop(() ->
-                ControllerNode.start(runtime, config.getValue(Catalog.CONTROLLERS), settings, raftSettings))
-                ::isCaughtUp;
+        ControllerNode controller = awaitRecovery(result -> result.complete(
+                ControllerNode.start(runtime, config.getValue(Catalog.CONTROLLERS), settings, raftSettings)));
+        return controller::isCaughtUp;
     }
 
     /** Opens the Kafka port after recovery, because a client waits long on a silent broker but not on a refusal. */
@@ -198,7 +197,7 @@ final class NodeAssembly {
         List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
         Watchdog watchdog = new Watchdog(exitReport);
         network.setControlAddressListener(watchdog::trackController);
-        BrokerNode broker = callOnStateLoop(() -> BrokerNode.start(runtime, settings));
+        BrokerNode broker = awaitRecovery(result -> BrokerNode.start(List.of(runtime), settings, result::complete));
         startedBroker = broker;
         stateLoop.execute(() -> prefetchPeerAddresses(broker.getController()));
 
@@ -268,12 +267,12 @@ final class NodeAssembly {
         return IoLoop.start(threadName, transport, failureHandler);
     }
 
-    private <T> T callOnStateLoop(Callable<T> task) {
+    private <T> T awaitRecovery(Recovery<T> recovery) {
         CompletableFuture<T> result = new CompletableFuture<>();
         stateLoop.execute(() -> {
             try {
-                result.complete(task.call());
-            } catch (Exception failure) {
+                recovery.start(result);
+            } catch (IOException failure) {
                 stateLoop.reportFailure(failure);
             }
         });
@@ -286,5 +285,10 @@ final class NodeAssembly {
             }
             LOGGER.info("Still recovering data.directory={} after {} s", config.getDataDirectory(), elapsedSeconds);
         }
+    }
+
+    private interface Recovery<T> {
+        /** Runs on the state thread. */
+        void start(CompletableFuture<T> result) throws IOException;
     }
 }

@@ -30,8 +30,7 @@ record BlockedLeaderOperator(SimulatedCluster cluster, int faultyBrokerId) {
 
     private boolean isBlocked(PartitionId partitionId) {
         SimulatedBroker broker = cluster.findBroker(faultyBrokerId);
-        PartitionLeader leader =
-                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        PartitionLeader leader = broker == null ? null : broker.findLeader(partitionId);
         return leader != null
                 && !leader.isEpochCommitted()
                 && getNode().getMetrics().readGauge("storage_damaged_ranges") > 0;

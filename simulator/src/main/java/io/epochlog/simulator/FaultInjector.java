@@ -349,8 +349,7 @@ final class FaultInjector {
     /** Reconnects the brokers once the third epoch commits, when it is often still empty, and may cut their power. */
     private void endDivergenceAfterCommit(PartitionId partitionId, long deadlineMs) {
         SimulatedBroker broker = cluster.findBroker(findLeaderId(partitionId));
-        PartitionLeader leader =
-                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        PartitionLeader leader = broker == null ? null : broker.findLeader(partitionId);
         if ((leader == null || !leader.isEpochCommitted()) && simulation.getNowMs() < deadlineMs) {
             scheduleFault(2, () -> endDivergenceAfterCommit(partitionId, deadlineMs));
             return;

@@ -128,8 +128,7 @@ final class ForcedElectionFault {
     /** Once the election has succeeded, a leader of an earlier epoch must commit no batch that it appends later. */
     private void checkFencing(int brokerId) {
         SimulatedBroker broker = cluster.findBroker(brokerId);
-        PartitionLeader leader =
-                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        PartitionLeader leader = broker == null ? null : broker.findLeader(partitionId);
         PartitionState state = cluster.getImage().findPartition(partitionId);
         if (leader != null && state != null && leader.getEpoch() < state.lastForcedEpoch()) {
             checkCommitsEndAt(

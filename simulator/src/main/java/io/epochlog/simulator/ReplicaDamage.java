@@ -136,7 +136,7 @@ final class ReplicaDamage {
 
     /** A file does not say which log a batch belongs to, so the offset must be uncommitted in none of them. */
     private static boolean isCommitted(SimulatedBroker broker, StoredBatch batch) {
-        return broker.node().getStore().listPartitions().stream()
+        return broker.listPartitions().stream()
                 .map(broker::findLog)
                 .noneMatch(log -> log != null
                         && log.getHighWatermark() <= batch.getBaseOffset()

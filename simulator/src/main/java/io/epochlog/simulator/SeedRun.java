@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -40,6 +41,8 @@ import java.util.random.RandomGenerator;
 public final class SeedRun {
     private static final long RECOVERY_TIMEOUT_MS = 30_000;
     static final long P5_LIMIT_MS = 5_000;
+    private static final int MAX_SHARD_COUNT = 1;
+    private static final long SHARD_SEED_SALT = 0x5348415244L;
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -63,7 +66,17 @@ public final class SeedRun {
         withTransactions = TransactionWorkload.isEnabled(seed, variant);
         cluster =
                 new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant, layout));
+        addShards(seed);
         checker = new ReplicaChecker(cluster);
+    }
+
+    /** Uses a generator of its own, so that the counts do not change a seed's other draws. Half of the seeds have one shard everywhere. */
+    private void addShards(long seed) {
+        RandomGenerator shardRandom = new SplittableRandom(seed ^ SHARD_SEED_SALT);
+        if (shardRandom.nextBoolean()) {
+            cluster.getBrokerIds()
+                    .forEach(brokerId -> cluster.addShards(brokerId, shardRandom.nextInt(1, MAX_SHARD_COUNT + 1)));
+        }
     }
 
     public static SeedResult runSeed(long seed) {
@@ -85,8 +98,10 @@ public final class SeedRun {
 
     private void runPhases() {
         cluster.listNodeIds()
-                .forEach(nodeId ->
-                        simulation.getNode(nodeId).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+                .forEach(nodeId -> simulation
+                        .getNode(nodeId)
+                        .listDisks()
+                        .forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES)));
         cluster.startAllNodes();
         RestoreOperator restoreOperator = new RestoreOperator(cluster, producerIds);
         restoreOperator.backUpNewCluster();

@@ -49,7 +49,7 @@ public final class SupersededFollower implements PeerListener {
             if (!stopped && brokerId != identity.brokerId()) {
                 runtime.network()
                         .connect(brokerId, broker.profile().peerEndpoint(), PeerService.REPLICATION, this)
-                        .sendMessage(FollowerMessage.CODEC, new FollowerMessage.Hello(identity.incarnation()));
+                        .sendMessage(FollowerMessage.CODEC, new FollowerMessage.Hello(identity.incarnation(), 0));
             }
         }
     }

@@ -27,6 +27,8 @@ public final class DirectoryOpener {
             DataDirectory.CHECKPOINT + FileIo.TEMPORARY_SUFFIX,
             DataDirectory.SCRUB,
             DataDirectory.SCRUB + FileIo.TEMPORARY_SUFFIX,
+            DataDirectory.SHARD_COUNT,
+            DataDirectory.SHARD_COUNT + FileIo.TEMPORARY_SUFFIX,
             DataDirectory.WAL,
             DataDirectory.LOGS,
             DataDirectory.QUARANTINE);
@@ -34,9 +36,11 @@ public final class DirectoryOpener {
     private DirectoryOpener() {}
 
     /** Returns the identity of the directory, which is initialized if it is empty. */
-    public static DirectoryIdentity openDirectory(Disk disk, int nodeId, RandomGenerator random) throws IOException {
+    public static DirectoryIdentity openDirectory(Disk disk, int nodeId, int shardIndex, RandomGenerator random)
+            throws IOException {
         List<String> foreignNames = disk.listDirectory("").stream()
                 .filter(name -> !EXPECTED_NAMES.contains(name)
+                        && DataDirectory.parseShardIndex(name) < 0
                         && !ManifestWriter.PATHS.contains(name.replace(FileIo.TEMPORARY_SUFFIX, "")))
                 .limit(10)
                 .toList();
@@ -50,10 +54,15 @@ public final class DirectoryOpener {
                 || !disk.listDirectory(DataDirectory.LOGS).isEmpty();
         DirectoryIdentity identity = initialized
                 ? IdentityFiles.readIdentity(disk)
-                : new DirectoryIdentity(nodeId, new UUID(random.nextLong(), random.nextLong()), null);
+                : new DirectoryIdentity(nodeId, new UUID(random.nextLong(), random.nextLong()), null, shardIndex);
         if (identity.nodeId() != nodeId) {
             throw new OperatorException("the data directory belongs to nodeId=" + identity.nodeId()
                     + ", but this broker has nodeId=" + nodeId);
+        }
+        if (identity.shardIndex() != shardIndex) {
+            throw new OperatorException("the directory of shardIndex=" + shardIndex + " holds the store of shardIndex="
+                    + identity.shardIndex()
+                    + "; restore the names of the shard directories, and the first entry of data.directory");
         }
         // A killed process can leave directory changes that are visible but not durable.
         for (String directory : DataDirectory.SUBDIRECTORIES) {

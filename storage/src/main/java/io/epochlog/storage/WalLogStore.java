@@ -65,7 +65,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link LogStore} of a broker. Every change goes to one WAL through the tail cache; checkpoints move batches to
+ * The {@link LogStore} of a shard. Every change goes to one WAL through the tail cache; checkpoints move batches to
  * per-partition segments. Confined to the state thread once it is open. See docs/storage-format.md.
  */
 public final class WalLogStore implements LogStore {
@@ -151,7 +151,8 @@ public final class WalLogStore implements LogStore {
     public static WalLogStore open(NodeRuntime runtime, StorageSettings settings) throws IOException {
         long startMs = runtime.loop().getMonotonicMs();
 
-        DirectoryIdentity identity = DirectoryOpener.openDirectory(runtime.disk(), runtime.nodeId(), runtime.random());
+        DirectoryIdentity identity =
+                DirectoryOpener.openDirectory(runtime.disk(), runtime.nodeId(), runtime.shardIndex(), runtime.random());
         StorageMetrics metrics = new StorageMetrics(runtime.metrics());
         StoreContext context = new StoreContext(
                 runtime.loop(),
@@ -234,7 +235,7 @@ public final class WalLogStore implements LogStore {
             wal.awaitDurable(discardDamage);
             return;
         }
-        DirectoryIdentity registered = new DirectoryIdentity(identity.nodeId(), identity.directoryId(), clusterId);
+        DirectoryIdentity registered = identity.withClusterId(clusterId);
         context.writeWithRetry(
                 context.threads().getMaintenanceThread(),
                 () -> {

@@ -34,8 +34,9 @@ public record AliasedNetwork(PeerNetwork delegate) implements PeerNetwork {
     }
 
     @Override
-    public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
-        return delegate.connect(endpoint.port(), endpoint, service, listener);
+    public PeerConnection connectToShard(
+            int nodeId, int shardIndex, Endpoint endpoint, PeerService service, PeerListener listener) {
+        return delegate.connectToShard(endpoint.port(), shardIndex, endpoint, service, listener);
     }
 
     @Override

@@ -10,8 +10,22 @@ import java.util.function.LongSupplier;
 /** Metrics that a single-threaded test reads back. Registering a gauge again replaces it. */
 public final class InMemoryMetrics implements Metrics {
     private final Map<String, GaugeFamily> families = new TreeMap<>();
-    private final Map<String, Count> counts = new TreeMap<>();
+    private final Map<String, Count> counts;
     private final Map<String, LongSupplier> gauges = new TreeMap<>();
+    private final Map<Integer, InMemoryMetrics> furtherShards = new TreeMap<>();
+
+    public InMemoryMetrics() {
+        this(new TreeMap<>());
+    }
+
+    private InMemoryMetrics(Map<String, Count> counts) {
+        this.counts = counts;
+    }
+
+    /** Returns the registry of a shard above 0. What this instance reads includes it. */
+    public InMemoryMetrics getShardMetrics(int shardIndex) {
+        return furtherShards.computeIfAbsent(shardIndex, _ -> new InMemoryMetrics(counts));
+    }
 
     @Override
     public Counter createCounter(String name, String help) {
@@ -39,7 +53,11 @@ public final class InMemoryMetrics implements Metrics {
     public long sumGaugeFamily(String name) {
         long[] sum = {0};
         Objects.requireNonNull(families.get(name), name).collector().accept((value, _) -> sum[0] += value);
-        return sum[0];
+        return sum[0]
+                + furtherShards.values().stream()
+                        .filter(shard -> shard.families.containsKey(name))
+                        .mapToLong(shard -> shard.sumGaugeFamily(name))
+                        .sum();
     }
 
     /** Returns a counter's value or a histogram's sample count, or 0 if {@code name} was never created. */
@@ -56,7 +74,12 @@ public final class InMemoryMetrics implements Metrics {
     }
 
     public long readGauge(String name) {
-        return Objects.requireNonNull(gauges.get(name), name).getAsLong();
+        return furtherShards.values().stream()
+                .filter(shard -> shard.gauges.containsKey(name))
+                .mapToLong(shard -> shard.readGauge(name))
+                .reduce(
+                        Objects.requireNonNull(gauges.get(name), name).getAsLong(),
+                        (first, second) -> Metrics.mergeGaugeValues(name, first, second));
     }
 
     private static final class Count implements Counter {

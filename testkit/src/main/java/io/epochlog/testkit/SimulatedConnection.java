@@ -22,6 +22,7 @@ final class SimulatedConnection implements PeerConnection {
 
     private final Simulation simulation;
     private final SimulatedNetwork network;
+    private final SimulatedShard shard;
     private final SimulatedProcess process;
     private final int remoteNodeId;
     private final int protocolVersion;
@@ -38,10 +39,11 @@ final class SimulatedConnection implements PeerConnection {
     private boolean deliveryScheduled;
 
     @SuppressWarnings("EnumOrdinal") // PeerService defines its ordinals as wire values.
-    SimulatedConnection(Simulation simulation, SimulatedProcess process, int remoteNodeId, PeerService service) {
+    SimulatedConnection(Simulation simulation, SimulatedShard shard, int remoteNodeId, PeerService service) {
         this.simulation = simulation;
         this.network = simulation.getNetwork();
-        this.process = process;
+        this.shard = shard;
+        process = shard.getProcess();
         this.remoteNodeId = remoteNodeId;
         protocolVersion = Math.min(
                 process.getNode().getMaxProtocolVersion(),
@@ -110,8 +112,8 @@ final class SimulatedConnection implements PeerConnection {
     void accept(SimulatedConnection client, PeerService service) {
         remoteEnd = client;
         client.remoteEnd = this;
-        process.getStateLoop().execute(() -> {
-            Function<PeerConnection, PeerListener> acceptor = process.findAcceptor(service);
+        shard.getLoop().execute(() -> {
+            Function<PeerConnection, PeerListener> acceptor = shard.findAcceptor(service);
             if (acceptor == null) {
                 close();
             } else {
@@ -123,7 +125,7 @@ final class SimulatedConnection implements PeerConnection {
 
     void failHandshake(CloseReason reason) {
         network.removeConnection(this);
-        process.getStateLoop().scheduleNanos(network.drawDelayNanos(), () -> notifyClose(reason));
+        shard.getLoop().scheduleNanos(network.drawDelayNanos(), () -> notifyClose(reason));
     }
 
     /** Ends this side because its process stopped. */
@@ -204,7 +206,7 @@ final class SimulatedConnection implements PeerConnection {
             return;
         }
         SimulatedConnection receiver = Objects.requireNonNull(remoteEnd);
-        receiver.process.getStateLoop().execute(() -> {
+        receiver.shard.getLoop().execute(() -> {
             if (!receiver.closed) {
                 Objects.requireNonNull(receiver.listener).handlePartialMessage();
             }
@@ -234,9 +236,9 @@ final class SimulatedConnection implements PeerConnection {
                 network.removeConnection(this);
             }
         } else if (message == null) {
-            process.getStateLoop().execute(() -> notifyClose(CloseReason.CLOSED));
+            shard.getLoop().execute(() -> notifyClose(CloseReason.CLOSED));
         } else {
-            process.getStateLoop().execute(() -> notifyMessage(message));
+            shard.getLoop().execute(() -> notifyMessage(message));
         }
     }
 

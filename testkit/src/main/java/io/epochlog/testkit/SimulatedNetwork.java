@@ -156,12 +156,18 @@ public final class SimulatedNetwork {
     }
 
     PeerConnection connect(
-            SimulatedProcess process, int targetId, Endpoint endpoint, PeerService service, PeerListener listener) {
-        SimulatedConnection client = new SimulatedConnection(simulation, process, targetId, service);
+            SimulatedShard shard,
+            int targetId,
+            int targetShardIndex,
+            Endpoint endpoint,
+            PeerService service,
+            PeerListener listener) {
+        SimulatedConnection client = new SimulatedConnection(simulation, shard, targetId, service);
         client.setListener(listener);
         connections.add(client);
         long deadlineMs = simulation.getNowMs() + CONNECT_TIMEOUT_MS;
-        simulation.scheduleNanos(drawDelayNanos(), () -> attemptHandshake(client, endpoint, service, deadlineMs));
+        simulation.scheduleNanos(
+                drawDelayNanos(), () -> attemptHandshake(client, targetShardIndex, endpoint, service, deadlineMs));
         return client;
     }
 
@@ -236,7 +242,8 @@ public final class SimulatedNetwork {
         simulation.recordTrace(sizeBytes);
     }
 
-    private void attemptHandshake(SimulatedConnection client, Endpoint endpoint, PeerService service, long deadlineMs) {
+    private void attemptHandshake(
+            SimulatedConnection client, int targetShardIndex, Endpoint endpoint, PeerService service, long deadlineMs) {
         int sourceId = client.getLocalNodeId();
         SimulatedNode target = simulation.getNode(client.getRemoteNodeId());
         if (client.isClosed()) {
@@ -245,10 +252,13 @@ public final class SimulatedNetwork {
                 && !isBlocked(sourceId, target.getNodeId())
                 && !isBlocked(target.getNodeId(), sourceId)) {
             SimulatedProcess process = target.findProcessAt(endpoint);
+            SimulatedShard shard = process == null ? null : process.findShard(targetShardIndex);
             if (process == null || refusedLinks.contains(new Link(sourceId, target.getNodeId()))) {
                 client.failHandshake(CloseReason.REFUSED);
+            } else if (shard == null) {
+                client.failHandshake(CloseReason.CLOSED);
             } else {
-                SimulatedConnection server = new SimulatedConnection(simulation, process, sourceId, service);
+                SimulatedConnection server = new SimulatedConnection(simulation, shard, sourceId, service);
                 if (server.getProtocolVersion() == client.getProtocolVersion()) {
                     connections.add(server);
                     server.accept(client, service);
@@ -263,7 +273,9 @@ public final class SimulatedNetwork {
         } else if (simulation.getNowMs() >= deadlineMs) {
             client.failHandshake(CloseReason.CLOSED);
         } else {
-            simulation.scheduleMs(SYN_RETRANSMISSION_MS, () -> attemptHandshake(client, endpoint, service, deadlineMs));
+            simulation.scheduleMs(
+                    SYN_RETRANSMISSION_MS,
+                    () -> attemptHandshake(client, targetShardIndex, endpoint, service, deadlineMs));
         }
     }
 

@@ -7,8 +7,11 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.runtime.node.NodeRuntime;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +19,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A machine: a disk and metrics that outlive its processes, and at most one running process.
+ * A machine: disks and metrics that outlive its processes, and at most one running process.
  *
  * <p>A {@link SimulatedCrashError} that escapes a task is a power loss or a kill, an {@link InjectedIoException} stops
  * the process, and any other exception fails the test.
@@ -28,10 +31,15 @@ public final class SimulatedNode {
     public static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
     private static final long MAX_CLOCK_ORIGIN_NANOS = TimeUnit.DAYS.toNanos(1);
 
+    private static final int SHARD_TASKS_PER_DELAY = 16;
+
     private final Simulation simulation;
     private final int nodeId;
     private final SplittableRandom random;
-    private final SimulatedDisk disk;
+
+    /** One for each shard. */
+    private final List<SimulatedDisk> disks = new ArrayList<>();
+
     private final InMemoryMetrics metrics = new InMemoryMetrics();
     private Host host = new Host("first", new HashMap<>());
     private Host otherHost = new Host("second", new HashMap<>());
@@ -49,7 +57,7 @@ public final class SimulatedNode {
         this.simulation = simulation;
         this.nodeId = nodeId;
         this.random = random;
-        disk = new SimulatedDisk(random.nextLong());
+        addDisks(1);
     }
 
     /** Starts a process. Code whose start-up may hit an injected fault belongs in a task of the returned loop. */
@@ -66,16 +74,35 @@ public final class SimulatedNode {
                 exitReport.computeProcessId(),
                 started.getStateLoop(),
                 started::startLoop,
-                disk,
+                getDisk(),
                 host,
-                started,
+                started.startShard(0),
                 processRandom,
                 metrics);
     }
 
+    /** Starts a further shard in the process of {@code runtime}, on {@link #getDisk(int)}. */
+    public NodeRuntime startShard(NodeRuntime runtime, int shardIndex) {
+        SimulatedShard shard = Objects.requireNonNull(process).startShard(shardIndex);
+        return runtime.createShardRuntime(
+                shardIndex,
+                shard.getLoop(),
+                getDisk(shardIndex),
+                new ShardProofs(host, shardIndex),
+                shard,
+                metrics.getShardMetrics(shardIndex));
+    }
+
+    /** Adds empty disks until there are {@code shardCount}. */
+    public void addDisks(int shardCount) {
+        while (disks.size() < shardCount) {
+            disks.add(new SimulatedDisk(random.nextLong()));
+        }
+    }
+
     /** Ends the process, if any. The page cache and the proof files survive, connections close and new ones are refused. */
     public void kill() {
-        disk.closeAllFiles();
+        disks.forEach(SimulatedDisk::closeAllFiles);
         stopProcess();
     }
 
@@ -90,7 +117,7 @@ public final class SimulatedNode {
     /** Cuts the power. The proof files are lost, unsynced writes may be, and peers get no response until the next {@link #start}. */
     public void losePower() {
         powered = false;
-        disk.losePower();
+        disks.forEach(SimulatedDisk::losePower);
         host.proofFiles().clear();
         stopProcess();
     }
@@ -185,8 +212,21 @@ public final class SimulatedNode {
         return nodeId;
     }
 
+    /** Returns the disk of a controller or of shard 0. */
     public SimulatedDisk getDisk() {
-        return disk;
+        return getDisk(0);
+    }
+
+    public SimulatedDisk getDisk(int shardIndex) {
+        return disks.get(shardIndex);
+    }
+
+    public int getShardCount() {
+        return disks.size();
+    }
+
+    public List<SimulatedDisk> listDisks() {
+        return List.copyOf(disks);
     }
 
     /** Returns the metrics, whose counters accumulate over restarts. */
@@ -216,6 +256,11 @@ public final class SimulatedNode {
         return random.nextLong(maxThreadDelayNanos + 1);
     }
 
+    /** A state thread runs many tasks in a row, so only few of them wait for it to be scheduled. */
+    long drawShardDelayNanos() {
+        return random.nextInt(SHARD_TASKS_PER_DELAY) == 0 ? drawThreadDelayNanos() : 0;
+    }
+
     void handleInjectedCrash() {
         if (random.nextInt(4) == 0) {
             kill();
@@ -235,6 +280,18 @@ public final class SimulatedNode {
             stopped.stop();
             simulation.getNetwork().handleProcessStop(stopped, powered);
             stopListener.run();
+        }
+    }
+
+    private record ShardProofs(Host host, int shardIndex) implements ProofDirectory {
+        @Override
+        public ProofFile openFile(String storeName) {
+            return host.openFile(shardIndex + "/" + storeName);
+        }
+
+        @Override
+        public String getHostId() {
+            return host.getHostId();
         }
     }
 

@@ -1,12 +1,8 @@
 package io.epochlog.testkit;
 
 import io.epochlog.runtime.EventLoop;
-import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ExitReport;
-import io.epochlog.runtime.network.PeerConnection;
-import io.epochlog.runtime.network.PeerListener;
-import io.epochlog.runtime.network.PeerNetwork;
-import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +10,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link SimulatedNode}, from its start to its stop. No task of a stopped process runs. */
-final class SimulatedProcess implements PeerNetwork {
+final class SimulatedProcess {
     private final ExitReport exitReport;
     private final Set<Integer> exitRecipientIds = new TreeSet<>();
     private final Simulation simulation;
@@ -26,7 +22,7 @@ final class SimulatedProcess implements PeerNetwork {
     private final long clockOriginNanos;
     private final SimulatedLoop stateLoop;
     private final List<SimulatedLoop> loops = new ArrayList<>();
-    private final Map<PeerService, Function<PeerConnection, PeerListener>> acceptors = new TreeMap<>();
+    private final Map<Integer, SimulatedShard> shards = new TreeMap<>();
     private boolean alive = true;
     private boolean paused;
 
@@ -41,18 +37,19 @@ final class SimulatedProcess implements PeerNetwork {
         loops.add(stateLoop);
     }
 
-    @Override
-    public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
-        return simulation.getNetwork().connect(this, nodeId, endpoint, service, listener);
+    /** Shard 0 has the thread that the process starts with. */
+    SimulatedShard startShard(int shardIndex) {
+        EventLoop loop = shardIndex == 0
+                ? stateLoop
+                : startLoop(
+                        NodeRuntime.formatThreadName(SimulatedNode.STATE_THREAD_NAME, shardIndex),
+                        node::drawShardDelayNanos);
+        SimulatedShard shard = new SimulatedShard(simulation.getNetwork(), this, loop);
+        shards.put(shardIndex, shard);
+        return shard;
     }
 
-    @Override
-    public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
-        acceptors.put(service, acceptor);
-    }
-
-    @Override
-    public void listenForExits(Consumer<ExitReport> listener) {
+    void setExitListener(Consumer<ExitReport> listener) {
         exitListener = listener;
     }
 
@@ -70,12 +67,16 @@ final class SimulatedProcess implements PeerNetwork {
     }
 
     @Nullable
-    Function<PeerConnection, PeerListener> findAcceptor(PeerService service) {
-        return acceptors.get(service);
+    SimulatedShard findShard(int shardIndex) {
+        return shards.get(shardIndex);
     }
 
     EventLoop startLoop(String threadName) {
-        SimulatedLoop loop = new SimulatedLoop(simulation, this, threadName, node::drawThreadDelayNanos);
+        return startLoop(threadName, node::drawThreadDelayNanos);
+    }
+
+    private EventLoop startLoop(String threadName, LongSupplier delayNanos) {
+        SimulatedLoop loop = new SimulatedLoop(simulation, this, threadName, delayNanos);
         loops.add(loop);
         return loop;
     }

@@ -195,7 +195,7 @@ public final class WriteFencing {
 
     private Set<BrokerIncarnation> listInformedMembers(ControllerState state, long changeIndex) {
         return reports.selectIdentities(
-                report -> report.acceptsImage(state.getImage()) && report.imageIndex() >= changeIndex);
+                report -> report.acceptsImage(state.getImage()) && report.getAppliedIndex() >= changeIndex);
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(

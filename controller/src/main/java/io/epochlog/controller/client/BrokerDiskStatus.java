@@ -1,15 +1,32 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
+import java.util.Map;
 
-/** What a broker's heartbeats report about its disk. Called on the state thread. */
+/** What a broker's heartbeats report about its disks and shards. Called on the state thread. */
 public interface BrokerDiskStatus {
     /** Returns a position that the disk will be at or past after any crash. */
     WalPosition getDurableWalPosition();
 
-    /** Returns for how long the broker has been unable to append, for any cause but a full disk, or 0. */
+    /** Returns for how long any shard has been unable to append, for any cause but a full disk, or 0. */
     long getAppendStallMs();
 
     /** Returns whether the broker refuses records for lack of space. */
     boolean isDiskFull();
+
+    /** Returns the online shards above 0, by index. {@link #getDurableWalPosition} and {@link #isDiskFull} describe shard 0. */
+    default Map<Integer, StoreStatus> getFurtherStores() {
+        return Map.of();
+    }
+
+    /** Returns whether a shard above 0 has no CPU time to spare. */
+    default boolean isFurtherShardSaturated() {
+        return false;
+    }
+
+    /** Returns the longest batching delay of the shards above 0. */
+    default long getFurtherFetchDelayMs() {
+        return 0;
+    }
 }

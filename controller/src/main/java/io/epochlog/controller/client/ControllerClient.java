@@ -32,6 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -74,6 +76,8 @@ public final class ControllerClient implements ControllerChannel {
     private final NewConnectionIndex newConnectionIndex = new NewConnectionIndex();
     private final ElectionWaiters electionWaiters;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
+    private final List<ShardChannel> shardChannels = new ArrayList<>();
+    private final ShardReports shardReports;
     private @Nullable MetadataFetcher fetcher;
     private Consumer<RetentionTimeSample> retentionTimeListener = _ -> {};
     private Consumer<MetadataUpdate> decoderListener = _ -> {};
@@ -84,8 +88,8 @@ public final class ControllerClient implements ControllerChannel {
     private @Nullable Attempt attempt;
     private ControllerMessage.@Nullable Registered registration;
     private @Nullable BrokerIncarnation identity;
-    /** Whether the losses that {@code registration} revealed are durably flagged. */
-    private boolean lossesFlagged;
+    /** That of {@code registration}. */
+    private @Nullable LossFlagger lossFlagger;
 
     private long lossReviewIndex;
 
@@ -122,18 +126,33 @@ public final class ControllerClient implements ControllerChannel {
         decoder = new DecoderQueue(runtime.loop(), decoderLoop);
         replica = new MetadataReplica(runtime.nodeId(), store, decoder, this::publishChange);
         lastWarningMs = runtime.loop().getMonotonicMs();
+        shardReports = new ShardReports(
+                runtime.loop(),
+                profile.listOnlineShardIndexes().size(),
+                report -> sendAdvisory(new BrokerMessage.ReportFollowers(report), FeatureVersion.V2),
+                report -> sendAdvisory(new BrokerMessage.ReportLoad(report), FeatureVersion.V4));
+    }
+
+    /** Creates the channel of a shard above 0. Call before {@link #register}. */
+    public ShardChannel createShardChannel(NodeRuntime shard) {
+        ShardChannel channel = new ShardChannel(shard, runtime.loop(), this, shardReports, captureState());
+        shardChannels.add(channel);
+        return channel;
     }
 
     /**
      * Registers a new incarnation (R2), replacing a registration in progress. {@link #getIdentity} is null from this
      * call until {@code onRegistered} runs, which is after the listeners have seen an image that holds the registration.
      * The node must already listen on its peer endpoint.
+     *
+     * @param reports those of all online shards, by index
      */
-    public void register(DiskReport report, Runnable onRegistered) {
-        attempt = new Attempt(report, onRegistered);
+    public void register(Map<Integer, DiskReport> reports, Runnable onRegistered) {
+        attempt = new Attempt(new TreeMap<>(reports), onRegistered);
         registration = null;
         identity = null;
-        replica.recordDiskReport(report);
+        postState(null);
+        replica.recordDiskReports(reports);
         if (++sequence == 1) {
             runtime.network().listen(PeerService.CONTROL, connection -> new ProbeResponder(connection, processId));
             runtime.network()
@@ -167,7 +186,11 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void awaitStableLogStarts(Runnable task) {
-        awaitStableMetadata(() -> logStartWaiters.awaitDurableLogStarts(task));
+        awaitStableMetadata(() -> awaitDurableLogStarts(task));
+    }
+
+    void awaitDurableLogStarts(Runnable task) {
+        logStartWaiters.awaitDurableLogStarts(task);
     }
 
     @Override
@@ -204,7 +227,7 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void sendFollowerReport(FollowerReport report) {
-        sendAdvisory(new BrokerMessage.ReportFollowers(report), FeatureVersion.V2);
+        shardReports.addFollowerReport(0, report);
     }
 
     @Override
@@ -214,7 +237,7 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void sendLoadReport(LoadReport report) {
-        sendAdvisory(new BrokerMessage.ReportLoad(report), FeatureVersion.V4);
+        shardReports.addLoadReport(0, report);
     }
 
     @Override
@@ -316,6 +339,9 @@ public final class ControllerClient implements ControllerChannel {
         }
         store.runTick();
         links.runTick();
+        if (links.getActiveId() < 0) {
+            postState(null);
+        }
         sendRegistrationOrHeartbeat();
         if (fetcher != null) {
             fetcher.runTick(links.getActiveId());
@@ -343,7 +369,7 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull(),
-                    Map.of()));
+                    diskStatus.getFurtherStores()));
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(
@@ -351,10 +377,10 @@ public final class ControllerClient implements ControllerChannel {
                     sequence,
                     links.getStatedIncarnation(),
                     profile,
-                    attempt.report(),
+                    Objects.requireNonNull(attempt.reports().get(0)),
                     wasRegistered,
                     runtime.proofDirectory().getHostId(),
-                    Map.of()));
+                    attempt.reports().tailMap(1)));
         }
     }
 
@@ -364,9 +390,12 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     private void reportLoad() {
-        if (runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated()) {
+        if (runtime.batchingDelay().isAtMaximum()
+                || runtime.cpuSaturation().isSaturated()
+                || diskStatus.isFurtherShardSaturated()) {
             sendAdvisory(new BrokerMessage.Saturated(), FeatureVersion.V2);
-        } else if (runtime.batchingDelay().getFetchDelayMs() >= BUSY_DELAY_MS) {
+        } else if (Math.max(runtime.batchingDelay().getFetchDelayMs(), diskStatus.getFurtherFetchDelayMs())
+                >= BUSY_DELAY_MS) {
             sendAdvisory(new BrokerMessage.Busy(), FeatureVersion.V4);
         }
     }
@@ -388,7 +417,12 @@ public final class ControllerClient implements ControllerChannel {
                     + registered.clusterId());
         }
         registration = registered;
-        lossesFlagged = false;
+        lossFlagger = new LossFlagger(
+                runtime.nodeId(),
+                store,
+                this,
+                registered,
+                Objects.requireNonNull(attempt).reports());
         replica.setRegisteredGeneration(Generations.extractFromIndex(registered.imageIndex()));
         if (fetcher == null) {
             replica.raiseMinimumIndex(registered.imageIndex());
@@ -398,24 +432,12 @@ public final class ControllerClient implements ControllerChannel {
         fetcher.raiseTargetIndex(registered.imageIndex());
         resumeSession();
         checkRegistrationInImage();
-        flagLosses(registered, Objects.requireNonNull(attempt).report());
+        flagLosses();
     }
 
-    /** R16: the log store forgets its damage once the registration completes, so the flags must be durable before. */
-    private void flagLosses(ControllerMessage.Registered registered, DiskReport report) {
-        boolean diskLost = report.clusterId() == null
-                || registered.diskLossIncarnation() > report.walPosition().incarnation();
-        Runnable onFlagged = () -> {
-            if (registered.equals(registration)) {
-                lossesFlagged = true;
-                completeRegistration();
-            }
-        };
-        if (diskLost || !report.damagedPartitions().isEmpty()) {
-            store.putLostLogs(store.getLostLogs().addLosses(diskLost, report.damagedPartitions()));
-            store.awaitDurable(onFlagged);
-        } else {
-            onFlagged.run();
+    private void flagLosses() {
+        if (registration != null) {
+            Objects.requireNonNull(lossFlagger).flagLosses(this::completeRegistration);
         }
     }
 
@@ -450,6 +472,23 @@ public final class ControllerClient implements ControllerChannel {
             pendingAck = ack;
         }
         confirmImage();
+        postState(ack.retentionTime());
+    }
+
+    private ShardChannel.ClientState captureState() {
+        return new ShardChannel.ClientState(identity, lastConfirmationMs, store.getLostLogs(), findInactiveReason());
+    }
+
+    private void postState(@Nullable RetentionTimeSample sample) {
+        shardChannels.forEach(channel -> channel.postState(captureState(), sample));
+    }
+
+    /** A shard that lacks an image can still acknowledge writes that the image forbids. */
+    private long countUnappliedIndexes() {
+        return shardChannels.stream()
+                .mapToLong(channel -> getImage().getIndex() - channel.getAppliedIndex())
+                .max()
+                .orElse(0);
     }
 
     private void confirmImage() {
@@ -481,6 +520,7 @@ public final class ControllerClient implements ControllerChannel {
         long startMs = runtime.loop().getMonotonicMs();
         newConnectionIndex.updateIndex(update.image().getIndex(), startMs);
         List.copyOf(metadataListeners).forEach(listener -> listener.accept(update));
+        shardChannels.forEach(channel -> channel.postUpdate(update, captureState()));
         LOG.debug(
                 "Applied recordCount={} up to metadataIndex={} in {} ms",
                 update.records().size(),
@@ -488,6 +528,7 @@ public final class ControllerClient implements ControllerChannel {
                 runtime.loop().getMonotonicMs() - startMs);
         stabilityWaiters.handleImage(update.image());
         electionWaiters.reviewWaiters();
+        flagLosses();
         completeRegistration();
         requests.handleImage(update.image().getIndex());
     }
@@ -508,23 +549,24 @@ public final class ControllerClient implements ControllerChannel {
     private void completeRegistration() {
         if (attempt != null
                 && registration != null
-                && lossesFlagged
+                && Objects.requireNonNull(lossFlagger).isComplete()
                 && getImage().getIndex() >= registration.imageIndex()) {
             Runnable onRegistered = attempt.onRegistered();
             attempt = null;
             identity = new BrokerIncarnation(runtime.nodeId(), registration.incarnation());
             wasRegistered = true;
+            postState(null);
             LOG.info("Registered as {} in clusterId={}", identity, registration.clusterId());
             onRegistered.run();
         }
     }
 
-    private record Attempt(DiskReport report, Runnable onRegistered) {}
+    private record Attempt(SortedMap<Integer, DiskReport> reports, Runnable onRegistered) {}
 
     private final class LinkListener implements ControllerLinks.Listener {
         @Override
         public MetadataReport createReport() {
-            return replica.createReport();
+            return replica.createReport(countUnappliedIndexes());
         }
 
         @Override

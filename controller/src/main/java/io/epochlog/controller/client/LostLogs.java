@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * R16: the logs that lost data on this broker and have not rejoined their ISR since. The controllers' evidence of that
@@ -39,8 +40,10 @@ record LostLogs(boolean allLost, Set<PartitionId> partitionIds) {
         if (allLost ? !stable : partitionIds.isEmpty()) {
             return this;
         }
-        Set<PartitionId> lostIds =
-                new TreeSet<>(allLost ? listAssignedPartitions(image, identity.brokerId()) : partitionIds);
+        Set<PartitionId> lostIds = new TreeSet<>(
+                allLost
+                        ? listPartitions(image, partition -> isAssigned(partition, identity.brokerId()))
+                        : partitionIds);
         lostIds.removeIf(partitionId -> {
             PartitionState partition = image.findPartition(partitionId);
             if (partition == null || !isAssigned(partition, identity.brokerId())) {
@@ -51,11 +54,11 @@ record LostLogs(boolean allLost, Set<PartitionId> partitionIds) {
         return new LostLogs(false, lostIds);
     }
 
-    private static List<PartitionId> listAssignedPartitions(MetadataImage image, int brokerId) {
+    static List<PartitionId> listPartitions(MetadataImage image, Predicate<PartitionState> condition) {
         List<PartitionId> assignedIds = new ArrayList<>();
         for (Topic topic : image.getTopics()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
-                if (isAssigned(topic.partitions().get(index), brokerId)) {
+                if (condition.test(topic.partitions().get(index))) {
                     assignedIds.add(new PartitionId(topic.id(), index));
                 }
             }

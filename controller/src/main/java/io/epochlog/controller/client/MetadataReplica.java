@@ -6,7 +6,11 @@ import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.disk.DiskReport;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +30,11 @@ final class MetadataReplica {
     private MetadataImage publishedImage = MetadataImage.EMPTY;
     private long minimumIndex;
     private int registeredGeneration;
-    private @Nullable ImageStamp walImage;
+
+    /** The last images that the stores have acted on, and those of the shards above 0. */
+    private final List<ImageStamp> walImages = new ArrayList<>();
+
+    private final List<ImageStamp> furtherWalImages = new ArrayList<>();
     /** That of the broker's logs, which at feature version 1 is the only one on disk. */
     private @Nullable UUID directoryClusterId;
 
@@ -46,7 +54,7 @@ final class MetadataReplica {
         return receivedImage.getIndex();
     }
 
-    MetadataReport createReport() {
+    MetadataReport createReport(long unappliedIndexCount) {
         return new MetadataReport(
                 receivedImage.getClusterId() != null ? receivedImage.getClusterId() : directoryClusterId,
                 store.getGeneration(),
@@ -55,15 +63,46 @@ final class MetadataReplica {
                 Math.max(minimumIndex, receivedImage.getIndex()),
                 store.getPersistedBarrier(),
                 getRecoveryBarrier(),
-                store.hasImage() && (walImage == null || walImage.index() <= receivedImage.getIndex())
-                        ? receivedImage.getStamp()
-                        : walImage);
+                selectNewestImage(),
+                unappliedIndexCount);
     }
 
-    void recordDiskReport(DiskReport report) {
-        directoryClusterId = report.clusterId();
+    /** A store that has acted on another history is reported instead, so that the controllers refuse it as they would a broker's only store. */
+    private @Nullable ImageStamp selectNewestImage() {
+        ImageStamp newest = walImages.stream()
+                .max(Comparator.comparingLong(ImageStamp::index))
+                .orElse(null);
+        if (!store.hasImage() || (newest != null && newest.index() > receivedImage.getIndex())) {
+            return newest;
+        }
+        return findDivergedStore(receivedImage).orElse(receivedImage.getStamp());
+    }
+
+    /** Shard 0 is exempt, because its directory holds the image that all others descend from. */
+    private Optional<ImageStamp> findDivergedStore(MetadataImage image) {
+        return furtherWalImages.stream()
+                .filter(stamp -> !image.descendsFrom(stamp.activation().getActivationId(), stamp.index()))
+                .findFirst();
+    }
+
+    void recordDiskReports(Map<Integer, DiskReport> reports) {
+        directoryClusterId = null;
+        walImages.clear();
+        furtherWalImages.clear();
+        reports.forEach(this::recordDiskReport);
+    }
+
+    private void recordDiskReport(int shardIndex, DiskReport report) {
+        if (directoryClusterId == null) {
+            directoryClusterId = report.clusterId();
+        }
         ActivationStamp activation = report.activation();
-        walImage = activation == null ? null : new ImageStamp(report.metadataIndex(), activation);
+        if (activation != null) {
+            walImages.add(new ImageStamp(report.metadataIndex(), activation));
+            if (shardIndex > 0) {
+                furtherWalImages.add(walImages.getLast());
+            }
+        }
         raiseMinimumIndex(report.metadataIndex());
     }
 
@@ -122,6 +161,6 @@ final class MetadataReplica {
 
     /** R13: a broker never acts on metadata older than any that it has persisted. */
     private boolean isRecentEnough(MetadataImage image) {
-        return image.getIndex() >= minimumIndex;
+        return image.getIndex() >= minimumIndex && findDivergedStore(image).isEmpty();
     }
 }

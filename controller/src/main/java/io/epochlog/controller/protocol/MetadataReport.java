@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param persistedBarrier the last barrier that is known to be durable, or {@link #NO_IMAGE}
  * @param recoveryBarrier see {@link io.epochlog.metadata.MetadataHistory#getRecoveryBarrier}
  * @param newestImage the newer of the broker's image and the last one that its logs acted on; null if it has neither
+ * @param unappliedIndexCount how far the slowest shard is behind {@code imageIndex}
  */
 public record MetadataReport(
         @Nullable UUID clusterId,
@@ -26,9 +27,15 @@ public record MetadataReport(
         long highestIndex,
         long persistedBarrier,
         @Since(3) long recoveryBarrier,
-        @Since(4) @Nullable ImageStamp newestImage) {
+        @Since(4) @Nullable ImageStamp newestImage,
+        @Since(4) long unappliedIndexCount) {
     public static final long NO_IMAGE = -1;
-    public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0, null);
+    public static final MetadataReport EMPTY = new MetadataReport(null, 0, 0, 0, 0, NO_IMAGE, 0, null, 0);
+
+    /** Returns the index up to which every shard of the broker acts on the metadata. */
+    public long getAppliedIndex() {
+        return imageIndex - unappliedIndexCount;
+    }
 
     /** Returns this report as it is sent after {@code previous} on one connection: thousands of activations are not repeated. */
     public MetadataReport omitKnownAncestors(MetadataReport previous) {
@@ -61,7 +68,8 @@ public record MetadataReport(
                 highestIndex,
                 persistedBarrier,
                 recoveryBarrier,
-                stamp);
+                stamp,
+                unappliedIndexCount);
     }
 
     /** Returns whether {@code image} is of the broker's cluster, and has everything that the broker has seen. */

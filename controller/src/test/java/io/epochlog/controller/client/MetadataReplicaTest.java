@@ -60,7 +60,7 @@ class MetadataReplicaTest {
         applyDelta(1, createPartition(0, 2));
         applyDelta(2, createPartition(0, 3));
         simulation.runForMs(50);
-        assertThat(replica.createReport().imageIndex()).isEqualTo(1);
+        assertThat(replica.createReport(0).imageIndex()).isEqualTo(1);
 
         simulation.runForMs(100);
         assertThat(updates).map(update -> update.image().getIndex()).containsExactly(1L, 2L, 3L);
@@ -104,7 +104,7 @@ class MetadataReplicaTest {
         replica.raiseMinimumIndex(48);
         applySnapshot(createImage(45, 13, 12));
         assertThat(replica.getReceivedIndex()).isEqualTo(45);
-        assertThat(replica.createReport().recoveryBarrier()).isEqualTo(12);
+        assertThat(replica.createReport(0).recoveryBarrier()).isEqualTo(12);
 
         long recoveredIndex = Generations.getFirstIndex(1);
         applySnapshot(createImage(recoveredIndex, recoveredIndex, 11));

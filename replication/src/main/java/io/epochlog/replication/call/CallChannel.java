@@ -24,7 +24,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each request of a {@link CallProtocol} to its broker, which can be this one. Confined to the state thread. */
+/** Takes each request of a {@link CallProtocol} to its broker, which can be this one. Other brokers' requests arrive on shard 0. Confined to the state thread. */
 public final class CallChannel<Q, R> {
     private static final long REVIEW_INTERVAL_MS = 100;
     private static final long RELAY_DELAY_MS = 500;

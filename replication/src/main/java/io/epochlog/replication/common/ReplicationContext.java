@@ -3,6 +3,7 @@ package io.epochlog.replication.common;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.ReplicationSettings;
@@ -15,7 +16,7 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 
-/** What the roles of one broker incarnation share. */
+/** What the roles of one shard in one incarnation share. */
 public record ReplicationContext(
         BrokerIncarnation identity,
         NodeRuntime runtime,
@@ -30,9 +31,15 @@ public record ReplicationContext(
         ProposalSender proposals,
         PlannedLosses plannedLosses,
         RetentionChannel retentionChannel,
-        ReplicationMetrics metrics) {
+        ReplicationMetrics metrics,
+        ShardActivities activities) {
     public EventLoop getLoop() {
         return runtime.loop();
+    }
+
+    /** Returns whether the metadata names this shard for the broker's replica. */
+    public boolean isAssignedHere(PartitionState state) {
+        return state.getShardIndex(identity.brokerId()) == runtime.shardIndex();
     }
 
     public boolean isConfirmedByController() {

@@ -458,6 +458,7 @@ public final class Follower extends PrefetchBatch.Target implements Role {
     private RemoteRepairSource connectToLeader(BrokerState leader) {
         return new RemoteRepairSource(
                 context.runtime(),
+                context.controller(),
                 context.store(),
                 session.getLeaderId(),
                 leader.profile().peerEndpoint());

@@ -5,6 +5,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.common.ClockExchange;
+import io.epochlog.replication.common.PeerShard;
 import io.epochlog.replication.common.PeerStoreVersion;
 import io.epochlog.replication.common.PrefetchBatch;
 import io.epochlog.replication.common.ReplicationContext;
@@ -39,7 +40,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The follower's end of the session with one leader incarnation. It carries all their common partitions, and reconnects
+ * The follower's end of the session with one shard of a leader incarnation. It carries all their common partitions, and reconnects
  * while any remain. Credit for more records is granted as earlier ones become durable.
  */
 final class FollowerSession {
@@ -47,6 +48,7 @@ final class FollowerSession {
 
     private final ReplicationContext context;
     private final BrokerIncarnation leader;
+    private final int leaderShardIndex;
     private final Int2ObjectMap<Follower> followers = new Int2ObjectLinkedOpenHashMap<>();
     private final PacedTask fetchTask;
     private final CRC32C batchChecksum = new CRC32C();
@@ -62,14 +64,12 @@ final class FollowerSession {
     private boolean closedByLeader;
 
     FollowerSession(
-            ReplicationContext context,
-            BrokerIncarnation leader,
-            IntSupplier sessionCount,
-            RebuildReporter rebuildReporter) {
+            ReplicationContext context, PeerShard peer, IntSupplier sessionCount, RebuildReporter rebuildReporter) {
         this.rebuildReporter = rebuildReporter;
         this.sessionCount = sessionCount;
         this.context = context;
-        this.leader = leader;
+        leader = peer.broker();
+        leaderShardIndex = peer.shardIndex();
         fetchTask = new PacedTask(context.getLoop(), 0, this::sendFetch);
         connect();
     }
@@ -216,12 +216,14 @@ final class FollowerSession {
         private long lastSendMs;
 
         Link(Endpoint endpoint) {
-            connection =
-                    context.runtime().network().connect(leader.brokerId(), endpoint, PeerService.REPLICATION, this);
+            connection = context.runtime()
+                    .network()
+                    .connectToShard(leader.brokerId(), leaderShardIndex, endpoint, PeerService.REPLICATION, this);
             clockExchange = new ClockExchange(context, connection);
             connection.sendMessage(
                     FollowerMessage.CODEC,
-                    new FollowerMessage.Hello(context.identity().incarnation()));
+                    new FollowerMessage.Hello(
+                            context.identity().incarnation(), context.runtime().shardIndex()));
             lastReceiveMs = context.clock().getActiveMs();
         }
 

@@ -2,6 +2,7 @@ package io.epochlog.replication.follower;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.replication.common.PeerShard;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.replica.Replica;
@@ -12,17 +13,17 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The followers of one broker incarnation, in one session per leader. */
+/** The followers of one shard in one incarnation, in one session per shard of a leader. */
 public final class FollowerSet {
     private static final long CLOCK_PEER_TIMEOUT_MS = 2_000;
 
     private final ReplicationContext context;
-    private final Map<BrokerIncarnation, FollowerSession> sessions = new LinkedHashMap<>();
+    private final Map<PeerShard, FollowerSession> sessions = new LinkedHashMap<>();
     private final RebuildReporter rebuildReporter;
     private final WarmUpPeriod warmUp;
     private List<Runnable> electionWaiters = new ArrayList<>();
     /** R11: a broker whose session stays open without partitions, for the readings of its host's clock. */
-    private @Nullable BrokerIncarnation clockPeer;
+    private @Nullable PeerShard clockPeer;
 
     public FollowerSet(ReplicationContext context) {
         this.context = context;
@@ -31,7 +32,8 @@ public final class FollowerSet {
     }
 
     public Follower addFollower(Replica replica, BrokerIncarnation leader, PartitionState state) {
-        return getOrCreateSession(leader).addFollower(replica, state);
+        return getOrCreateSession(new PeerShard(leader, state.getShardIndex(leader.brokerId())))
+                .addFollower(replica, state);
     }
 
     public long countStoppedFollowers() {
@@ -89,7 +91,7 @@ public final class FollowerSet {
         releaseElectionWaiters();
     }
 
-    private FollowerSession getOrCreateSession(BrokerIncarnation leader) {
+    private FollowerSession getOrCreateSession(PeerShard leader) {
         return sessions.computeIfAbsent(
                 leader, identity -> new FollowerSession(context, identity, sessions::size, rebuildReporter));
     }
@@ -97,10 +99,12 @@ public final class FollowerSet {
     private void selectClockPeer() {
         List<BrokerIncarnation> candidates = context.medianClock().listMissingClocks();
         if (!candidates.isEmpty()) {
-            clockPeer = candidates.get(
-                    Math.floorMod(context.clock().getActiveMs() / CLOCK_PEER_TIMEOUT_MS, candidates.size()));
+            clockPeer = new PeerShard(
+                    candidates.get(
+                            Math.floorMod(context.clock().getActiveMs() / CLOCK_PEER_TIMEOUT_MS, candidates.size())),
+                    0);
             getOrCreateSession(clockPeer);
-        } else if (clockPeer != null && !context.controller().getImage().isLive(clockPeer)) {
+        } else if (clockPeer != null && !context.controller().getImage().isLive(clockPeer.broker())) {
             clockPeer = null;
         }
     }

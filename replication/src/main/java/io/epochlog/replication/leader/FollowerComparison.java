@@ -1,7 +1,7 @@
 package io.epochlog.replication.leader;
 
-import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.FollowerReport;
+import io.epochlog.replication.common.PeerShard;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,15 +25,15 @@ final class FollowerComparison {
 
     private static final int MIN_MARKED_RATIO = 2;
 
-    private final Map<BrokerIncarnation, Entry> entries = new LinkedHashMap<>();
+    private final Map<PeerShard, Entry> entries = new LinkedHashMap<>();
 
     /** A meter outlives its session, because a slow follower's sessions time out. */
-    DelayMeter getMeter(BrokerIncarnation follower) {
+    DelayMeter getMeter(PeerShard follower) {
         return entries.computeIfAbsent(follower, Entry::new).meter;
     }
 
-    /** Ends a window of every meter. {@code statusSource} gives the present status of each follower. */
-    FollowerReport compareFollowers(long nowMs, Function<BrokerIncarnation, Status> statusSource) {
+    /** Ends a window of every meter, and reports a follower once for each of its shards. {@code statusSource} gives the present status of each follower. */
+    FollowerReport compareFollowers(long nowMs, Function<PeerShard, Status> statusSource) {
         for (Entry entry : entries.values()) {
             entry.status = statusSource.apply(entry.follower);
             entry.disconnectedWindowCount = entry.status == Status.DISCONNECTED ? entry.disconnectedWindowCount + 1 : 0;
@@ -45,11 +45,12 @@ final class FollowerComparison {
                 entries.values().stream().filter(Entry::isMeasured).toList();
         for (Entry entry : measured) {
             List<DelayMeter> peers = measured.stream()
-                    .filter(peer -> !peer.equals(entry) && peer.status != Status.MARKED)
+                    .filter(peer ->
+                            !peer.follower.broker().equals(entry.follower.broker()) && peer.status != Status.MARKED)
                     .map(peer -> peer.meter)
                     .toList();
             if (!peers.isEmpty()) {
-                (isSlow(entry, peers) ? report.slowFollowers() : report.otherFollowers()).add(entry.follower);
+                (isSlow(entry, peers) ? report.slowFollowers() : report.otherFollowers()).add(entry.follower.broker());
             }
         }
         return report;
@@ -81,12 +82,12 @@ final class FollowerComparison {
     }
 
     private static final class Entry {
-        private final BrokerIncarnation follower;
+        private final PeerShard follower;
         private final DelayMeter meter = new DelayMeter();
         private Status status = Status.STARTING;
         private int disconnectedWindowCount;
 
-        Entry(BrokerIncarnation follower) {
+        Entry(PeerShard follower) {
             this.follower = follower;
         }
 

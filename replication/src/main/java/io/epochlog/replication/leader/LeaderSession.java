@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.common.ClockExchange;
+import io.epochlog.replication.common.PeerShard;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.replication.protocol.ClockReading;
 import io.epochlog.replication.protocol.FollowerMessage;
@@ -34,7 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's end of the session with one follower incarnation. It carries all their common partitions. */
+/** The leader's end of the session with one shard of a follower incarnation. It carries all their common partitions. */
 public final class LeaderSession {
     private static final int SNAPSHOT_PART_BYTES = 4 << 20;
 
@@ -43,7 +44,7 @@ public final class LeaderSession {
     private final LeaderSet leaderSet;
     private final ReplicationContext context;
     private final PeerConnection connection;
-    private final BrokerIncarnation follower;
+    private final PeerShard peer;
     private final SendScheduler scheduler;
     private final ClockExchange clockExchange;
     private final DelayMeter delayMeter;
@@ -73,14 +74,14 @@ public final class LeaderSession {
     /** When {@link #sendResponse} last ran, at most a tick ago. */
     private long lastFillMs;
 
-    private LeaderSession(LeaderSet leaderSet, PeerConnection connection, BrokerIncarnation follower) {
+    private LeaderSession(LeaderSet leaderSet, PeerConnection connection, PeerShard peer) {
         this.leaderSet = leaderSet;
         this.connection = connection;
-        this.follower = follower;
+        this.peer = peer;
         context = leaderSet.getContext();
         scheduler = new SendScheduler(leaderSet, response);
         clockExchange = new ClockExchange(context, connection);
-        delayMeter = leaderSet.getComparison().getMeter(follower);
+        delayMeter = leaderSet.getComparison().getMeter(peer);
         largeBatchSender =
                 new LargeBatchSender(this, connection, context.settings().maxReadBytes());
         responseEncoder = target -> response.encodeMessage(target, connection.getProtocolVersion());
@@ -90,7 +91,11 @@ public final class LeaderSession {
     }
 
     BrokerIncarnation getFollower() {
-        return follower;
+        return peer.broker();
+    }
+
+    PeerShard getPeer() {
+        return peer;
     }
 
     SendScheduler getScheduler() {
@@ -395,8 +400,8 @@ public final class LeaderSession {
                 session.joinGate.recordWarmUp(session.context.clock().getActiveMs());
             } else if (session != null && message instanceof FollowerMessage.CompactionReport report) {
                 session.handleCompactionReport(report);
-            } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation)) {
-                openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation));
+            } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation, int shardIndex)) {
+                openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation), shardIndex);
             } else {
                 throw new MalformedDataException("a replication session starts with exactly one Hello");
             }
@@ -406,20 +411,20 @@ public final class LeaderSession {
         public void handleClose(CloseReason reason) {
             if (session != null) {
                 List<Leader> leaders = session.listLeaders();
-                BrokerIncarnation follower = session.follower;
+                BrokerIncarnation follower = session.getFollower();
                 session.close();
                 leaders.forEach(leader -> leader.handleFollowerDisconnect(follower));
             }
         }
 
-        private void openSession(BrokerIncarnation follower) {
+        private void openSession(BrokerIncarnation follower, int shardIndex) {
             LeaderSet leaderSet = leaderSetSource.get();
             if (leaderSet == null
                     || follower.brokerId() == leaderSet.getContext().identity().brokerId()
                     || leaderSet.isSuperseded(follower)) {
                 connection.close();
             } else {
-                session = new LeaderSession(leaderSet, connection, follower);
+                session = new LeaderSession(leaderSet, connection, new PeerShard(follower, shardIndex));
                 leaderSet.addSession(session);
             }
         }

@@ -10,6 +10,7 @@ import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.append.AcknowledgementQueue;
 import io.epochlog.replication.append.RetryMemory;
 import io.epochlog.replication.common.MetadataRefresher;
+import io.epochlog.replication.common.PeerShard;
 import io.epochlog.replication.common.PrefetchBatch;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.runtime.CommitCycle;
@@ -24,12 +25,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leaderships of one broker incarnation, and its followers' sessions. Timeouts are checked only on <em>watched</em>
+ * The leaderships of one shard in one incarnation, and its followers' sessions. Timeouts are checked only on <em>watched</em>
  * leaders: those with something outstanding. An idle, fully replicated partition costs nothing.
  */
 public final class LeaderSet {
@@ -50,7 +52,7 @@ public final class LeaderSet {
 
     private final ReplicationContext context;
     private final Map<PartitionId, Leader> leaders = new LinkedHashMap<>();
-    private final Map<Integer, LeaderSession> sessions = new LinkedHashMap<>();
+    private final Map<PeerShard, LeaderSession> sessions = new LinkedHashMap<>();
     private final Set<Leader> watchedLeaders = new ObjectLinkedOpenHashSet<>(MIN_WATCHED_CAPACITY);
     private final Set<AppendQueue> backloggedQueues = new LinkedHashSet<>();
     private final RetryMemory retryMemory = new RetryMemory();
@@ -87,7 +89,11 @@ public final class LeaderSet {
                 context.getLoop(), this::computeSendIntervalNanos, cycle::computeSendDelayNanos, this::sendResponses);
         reassignmentThrottle = new TokenBucket(
                 context.getLoop(),
-                () -> context.controller().getImage().getReassignmentThrottle(),
+                () -> context.activities()
+                        .claimThrottleShare(
+                                context.runtime().shardIndex(),
+                                context.controller().getImage().getReassignmentThrottle(),
+                                context.getLoop().getMonotonicMs()),
                 sendTask::requestRun);
         lastContactMs = context.clock().getActiveMs();
     }
@@ -219,9 +225,8 @@ public final class LeaderSet {
         if (brokerIds.isEmpty()) {
             return;
         }
-        for (int brokerId : brokerIds) {
-            LeaderSession session = sessions.get(brokerId);
-            if (session != null) {
+        for (LeaderSession session : sessions.values()) {
+            if (brokerIds.contains(session.getFollower().brokerId())) {
                 session.listLeaders().forEach(Leader::startWatching);
             }
         }
@@ -231,24 +236,32 @@ public final class LeaderSet {
     /** A process that hears no controller can outlive its incarnation, and must not replace its successor's session. */
     boolean isSuperseded(BrokerIncarnation follower) {
         BrokerState broker = context.controller().getImage().findBroker(follower.brokerId());
-        LeaderSession session = sessions.get(follower.brokerId());
         return (broker != null && broker.identity().incarnation() > follower.incarnation())
-                || (session != null && session.getFollower().incarnation() > follower.incarnation());
+                || streamSessions(follower.brokerId())
+                        .anyMatch(session -> session.getFollower().incarnation() > follower.incarnation());
     }
 
     boolean hasSession(int brokerId) {
-        return sessions.containsKey(brokerId);
+        return streamSessions(brokerId).findAny().isPresent();
     }
 
+    private Stream<LeaderSession> streamSessions(int brokerId) {
+        return sessions.values().stream()
+                .filter(session -> session.getFollower().brokerId() == brokerId);
+    }
+
+    /** Replaces the session of the same shard, and those of the follower's earlier incarnations. */
     void addSession(LeaderSession session) {
-        LeaderSession previous = sessions.put(session.getFollower().brokerId(), session);
-        if (previous != null) {
-            previous.close();
-        }
+        streamSessions(session.getFollower().brokerId())
+                .filter(other -> other.getPeer().equals(session.getPeer())
+                        || !other.getFollower().equals(session.getFollower()))
+                .toList()
+                .forEach(LeaderSession::close);
+        sessions.put(session.getPeer(), session);
     }
 
     void removeSession(LeaderSession session) {
-        sessions.remove(session.getFollower().brokerId(), session);
+        sessions.remove(session.getPeer(), session);
     }
 
     void recordFencing() {
@@ -259,13 +272,13 @@ public final class LeaderSet {
         fencedSinceUpdate = false;
     }
 
-    /** R10: returns whether followers have ended the last leadership, which the metadata still shows. */
-    public boolean isDeposed() {
-        return fencedSinceUpdate && leaders.isEmpty();
+    /** R10: returns whether followers have ended a leadership that the metadata still shows. */
+    public boolean isFencedSinceUpdate() {
+        return fencedSinceUpdate;
     }
 
-    public boolean hasOnlyUnconfirmedLeaders() {
-        return !leaders.isEmpty() && leaders.values().stream().noneMatch(Leader::isServing);
+    public boolean hasServingLeader() {
+        return leaders.values().stream().anyMatch(Leader::isServing);
     }
 
     void recordContact(long activeMs) {
@@ -334,12 +347,12 @@ public final class LeaderSet {
         }
     }
 
-    private FollowerComparison.Status getFollowerStatus(BrokerIncarnation follower) {
-        LeaderSession session = sessions.get(follower.brokerId());
-        if (session == null || !session.getFollower().equals(follower)) {
+    private FollowerComparison.Status getFollowerStatus(PeerShard follower) {
+        LeaderSession session = sessions.get(follower);
+        if (session == null) {
             return FollowerComparison.Status.DISCONNECTED;
         }
-        if (context.controller().getImage().isSlow(follower)) {
+        if (context.controller().getImage().isSlow(follower.broker())) {
             return FollowerComparison.Status.MARKED;
         }
         return session.isReadyToJoin(context.clock().getActiveMs())

@@ -17,9 +17,9 @@ public sealed interface FollowerMessage {
 
     int FETCH_TAG = 2;
 
-    /** The first message, which binds the session to the follower's incarnation (R2). */
+    /** The first message, which binds the session to the follower's incarnation (R2) and shard. */
     @WireTag(1)
-    record Hello(long incarnation) implements FollowerMessage {}
+    record Hello(long incarnation, @Since(4) int shardIndex) implements FollowerMessage {}
 
     /**
      * Everything that changed since the previous fetch. The leader processes the components in order.

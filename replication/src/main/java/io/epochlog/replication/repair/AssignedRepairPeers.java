@@ -42,7 +42,7 @@ public final class AssignedRepairPeers implements RepairPeers {
         this.replicas = replicas;
         runtime.network().listen(PeerService.REPAIR, connection -> {
             RepairResponder responder = new RepairResponder(
-                    connection, localSource, store, runtime.loop(), new LogCompleteness(controller, replicas));
+                    connection, localSource, store, runtime.loop(), new LogCompleteness(runtime, controller, replicas));
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });
@@ -73,7 +73,7 @@ public final class AssignedRepairPeers implements RepairPeers {
         return broker == null
                 ? null
                 : new RemoteRepairSource(
-                        runtime, store, brokerId, broker.profile().peerEndpoint());
+                        runtime, controller, store, brokerId, broker.profile().peerEndpoint());
     }
 
     /**

@@ -7,17 +7,25 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.replica.LocalReplicas;
+import io.epochlog.runtime.node.NodeRuntime;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** R8: decides whether a local log is evidence that a batch which it lacks is uncommitted. Confined to the state thread. */
-record LogCompleteness(ControllerChannel controller, LocalReplicas replicas) {
+record LogCompleteness(NodeRuntime runtime, ControllerChannel controller, LocalReplicas replicas) {
     /** Below the timeout of {@link RemoteRepairSource}. */
     private static final long REQUEST_TIMEOUT_MS = 2_000;
 
     /** Returns whether the log has lost no data since it was last in sync, as far as this broker knows. */
     boolean isLogIntact(PartitionId partitionId) {
-        return replicas.isServing() && !controller.isLogLost(partitionId);
+        return replicas.isServing() && !controller.isLogLost(partitionId) && !isOnOtherShard(partitionId);
+    }
+
+    /** The requester chooses the shard by its own image. */
+    private boolean isOnOtherShard(PartitionId partitionId) {
+        PartitionState state = controller.getImage().findPartition(partitionId);
+        int shardIndex = state == null ? -1 : state.getShardIndex(runtime.nodeId());
+        return shardIndex >= 0 && shardIndex != runtime.shardIndex();
     }
 
     /** Returns whether this incarnation is in the recorded ISR, which needs no proof. */
@@ -38,7 +46,7 @@ record LogCompleteness(ControllerChannel controller, LocalReplicas replicas) {
      */
     void confirmProof(PartitionId partitionId, Consumer<Boolean> callback) {
         BrokerIncarnation identity = controller.getIdentity();
-        if (identity == null || findLocalMember(partitionId) == null) {
+        if (identity == null || findLocalMember(partitionId) == null || isOnOtherShard(partitionId)) {
             callback.accept(false);
             return;
         }

@@ -1,6 +1,8 @@
 package io.epochlog.replication.repair;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.common.PeerStoreVersion;
 import io.epochlog.replication.protocol.RepairRequest;
 import io.epochlog.replication.protocol.RepairResponse;
@@ -26,25 +28,27 @@ import org.jspecify.annotations.Nullable;
  * Another broker as a {@link RepairSource}. Repairs are rare and large, so each request has a connection of its own, and
  * never delays replication. Confined to the state thread.
  */
-public record RemoteRepairSource(NodeRuntime runtime, LogStore store, int brokerId, Endpoint endpoint)
+public record RemoteRepairSource(
+        NodeRuntime runtime, ControllerChannel controller, LogStore store, int brokerId, Endpoint endpoint)
         implements RepairSource {
     /** The longest wait for the next part of a response. */
     private static final long TIMEOUT_MS = 5_000;
 
     @Override
     public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
-        new Call(response -> callback.accept(response.range())).sendRequest(new RepairRequest.ReadRange(request));
+        new Call(request.partitionId(), response -> callback.accept(response.range()))
+                .sendRequest(new RepairRequest.ReadRange(request));
     }
 
     @Override
     public void readSnapshot(PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
-        new Call(response -> callback.accept(response.snapshot()))
+        new Call(partitionId, response -> callback.accept(response.snapshot()))
                 .sendRequest(new RepairRequest.ReadSnapshot(partitionId, logStartOffset));
     }
 
     @Override
     public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
-        new Call(response -> callback.accept(response.producerBlocks()))
+        new Call(request.partitionId(), response -> callback.accept(response.producerBlocks()))
                 .sendRequest(new RepairRequest.ReadProducerBlocks(request));
     }
 
@@ -54,9 +58,11 @@ public record RemoteRepairSource(NodeRuntime runtime, LogStore store, int broker
         private final PeerConnection connection;
         private Timer timer;
 
-        Call(Consumer<RepairResponse> callback) {
+        Call(PartitionId partitionId, Consumer<RepairResponse> callback) {
+            PartitionState state = controller.getImage().findPartition(partitionId);
+            int shardIndex = state == null ? 0 : Math.max(0, state.getShardIndex(brokerId));
             this.callback = callback;
-            connection = runtime.network().connect(brokerId, endpoint, PeerService.REPAIR, this);
+            connection = runtime.network().connectToShard(brokerId, shardIndex, endpoint, PeerService.REPAIR, this);
             timer = scheduleTimeout();
         }
 

@@ -90,7 +90,7 @@ public final class LineageTruncation implements Role {
         if (!closed) {
             DivergenceLookup lookup = new DivergenceLookup(context, log, this::handleDivergence);
             int epoch = Objects.requireNonNull(state.lastStart()).epoch();
-            if (state.replicas().contains(context.identity().brokerId())) {
+            if (context.isAssignedHere(state)) {
                 lookup.startForLeader(epoch, isForcedLeader(context, state));
             } else {
                 lookup.startForDeletion(epoch, state.lastForcedEpoch(), this::handleMissingLineage);
@@ -111,8 +111,7 @@ public final class LineageTruncation implements Role {
             context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
         } else if (divergence.equals(log.getEndPosition()) || isCopyRequired(divergence)) {
             quarantineUncertainTail();
-        } else if (divergence.offset() < log.getLogStartOffset()
-                && state.replicas().contains(context.identity().brokerId())) {
+        } else if (divergence.offset() < log.getLogStartOffset() && context.isAssignedHere(state)) {
             // P4: this log is about to lead, and must still recognize retries of deleted batches.
             log.createSnapshotBelowStart(divergence.offset(), () -> closed, snapshot -> {
                 if (snapshot == null) {
@@ -144,7 +143,7 @@ public final class LineageTruncation implements Role {
         // DeleteRecords can put the log start inside a batch, where no truncation can end.
         boolean unassignedAtStart = divergence.offset() > 0
                 && divergence.offset() == log.getLogStartOffset()
-                && !state.replicas().contains(context.identity().brokerId());
+                && !context.isAssignedHere(state);
         if (divergence.offset() < log.getLogStartOffset() || unassignedAtStart) {
             replica.replaceLog(divergence, state, replacement, this::quarantineUncertainTail);
         } else {

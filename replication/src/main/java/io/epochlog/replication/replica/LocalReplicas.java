@@ -7,9 +7,9 @@ import io.epochlog.replication.transaction.Participants;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A broker's replicas, as request handlers see them. Confined to the state thread. */
+/** A shard's replicas, as request handlers see them. Confined to the state thread. */
 public interface LocalReplicas {
-    /** Returns the partition's leadership if the metadata assigns it to this incarnation, and null otherwise. */
+    /** Returns the partition's leadership if the metadata assigns it to this incarnation and shard, and null otherwise. */
     @Nullable
     PartitionLeader findLeader(PartitionId partitionId);
 
@@ -19,7 +19,7 @@ public interface LocalReplicas {
     /** Returns whether this broker has registered and applied metadata through its registration (R2). */
     boolean isServing();
 
-    /** Returns whether this broker leads any partition. */
+    /** Returns whether any shard of this broker leads a partition. */
     boolean hasLeadership();
 
     /**

@@ -7,16 +7,19 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.call.CallProtocol;
+import io.epochlog.replication.call.ShardCalls;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -28,6 +31,8 @@ public final class RetentionChannel {
             Codec.deriveFrom(RetentionReply.class),
             RetentionReply.FAILURE);
 
+    private final NodeRuntime runtime;
+    private final ShardCalls<RetentionRequest, RetentionReply> shardCalls;
     private final ControllerChannel controller;
     private final Function<RetentionRequest.Bound, Map<PartitionId, Long>> localBounds;
     private final CallChannel<RetentionRequest, RetentionReply> calls;
@@ -37,10 +42,14 @@ public final class RetentionChannel {
     public RetentionChannel(
             NodeRuntime runtime,
             ControllerChannel controller,
+            ShardCalls<RetentionRequest, RetentionReply> shardCalls,
             Function<RetentionRequest.Bound, Map<PartitionId, Long>> localBounds) {
+        this.runtime = runtime;
+        this.shardCalls = shardCalls;
         this.controller = controller;
         this.localBounds = localBounds;
-        calls = new CallChannel<>(runtime, controller, PROTOCOL, this::findDestinationBroker, this::dispatchRequest);
+        calls = new CallChannel<>(runtime, controller, PROTOCOL, this::findDestinationBroker, this::passToShards);
+        shardCalls.registerHandler(runtime, this::dispatchRequest);
     }
 
     public void setReleaseHandler(CallProtocol.Handler<RetentionRequest.Release, RetentionReply> handler) {
@@ -50,26 +59,36 @@ public final class RetentionChannel {
     /** Gathers a bound of each partition from all live brokers; log starts only if a topic has ever had a retention limit. */
     public void collectBounds(RetentionRequest.Bound bound, Consumer<Map<PartitionId, Long>> callback) {
         MetadataImage image = controller.getImage();
-        Set<Integer> awaitedBrokerIds = new TreeSet<>();
+        Set<Integer> brokerIds = new TreeSet<>();
         if (image.getFeatureVersion() >= FeatureVersion.V4
                 && (bound != RetentionRequest.Bound.LOG_START
                         || image.getTopics().stream()
                                 .anyMatch(topic -> topic.config().mayHaveExpiredRecords()))) {
-            image.getBrokers()
-                    .forEach(broker -> awaitedBrokerIds.add(broker.identity().brokerId()));
+            image.getBrokers().forEach(broker -> brokerIds.add(broker.identity().brokerId()));
         }
+        mergeReplies(
+                brokerIds,
+                (brokerId, onReply) -> calls.sendRequest(new RetentionRequest.ListBounds(brokerId, bound), onReply),
+                callback);
+    }
+
+    /** Runs {@code sender} for each of {@code destinationIds}, and {@code callback} with the offsets of all replies. */
+    private static void mergeReplies(
+            Collection<Integer> destinationIds,
+            BiConsumer<Integer, Consumer<RetentionReply>> sender,
+            Consumer<Map<PartitionId, Long>> callback) {
+        Set<Integer> awaitedIds = new HashSet<>(destinationIds);
         Map<PartitionId, Long> offsets = new HashMap<>();
-        if (awaitedBrokerIds.isEmpty()) {
+        if (awaitedIds.isEmpty()) {
             callback.accept(offsets);
         }
-        awaitedBrokerIds.forEach(brokerId ->
-                calls.sendRequest(new RetentionRequest.ListBounds(brokerId, bound), reply -> {
-                    offsets.putAll(reply.offsets());
-                    awaitedBrokerIds.remove(brokerId);
-                    if (awaitedBrokerIds.isEmpty()) {
-                        callback.accept(offsets);
-                    }
-                }));
+        destinationIds.forEach(id -> sender.accept(id, reply -> {
+            offsets.putAll(reply.offsets());
+            awaitedIds.remove(id);
+            if (awaitedIds.isEmpty()) {
+                callback.accept(offsets);
+            }
+        }));
     }
 
     /** Asks one protected group. See {@link RetentionRequest.Release}. */
@@ -127,6 +146,18 @@ public final class RetentionChannel {
                 yield broker != null && broker.live() ? brokerId : -1;
             }
         };
+    }
+
+    /** The coordinators are on shard 0, and leaders on all shards. */
+    private void passToShards(RetentionRequest request, Consumer<RetentionReply> callback) {
+        if (request instanceof RetentionRequest.Release) {
+            shardCalls.sendRequest(runtime, 0, request, callback);
+        } else {
+            mergeReplies(
+                    shardCalls.listShardIndexes(),
+                    (shardIndex, onReply) -> shardCalls.sendRequest(runtime, shardIndex, request, onReply),
+                    offsets -> callback.accept(new RetentionReply(offsets)));
+        }
     }
 
     private void dispatchRequest(RetentionRequest request, Consumer<RetentionReply> callback) {

@@ -4,6 +4,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.call.ShardCalls;
 import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The partition side of transactions on one broker: a {@link Participant} for each leadership that needs one. State thread only. */
+/** The partition side of transactions on one shard: a {@link Participant} for each leadership that needs one. State thread only. */
 public final class Participants {
     private static final long REVIEW_INTERVAL_MS = 2_000;
 
@@ -32,12 +33,13 @@ public final class Participants {
     public Participants(
             NodeRuntime runtime,
             ControllerChannel controller,
+            ShardCalls<TransactionRequest, TransactionReply> shardCalls,
             Function<PartitionId, @Nullable PartitionLeader> leaderFinder) {
         this.controller = controller;
         this.leaderFinder = leaderFinder;
         loop = runtime.loop();
         refresher = new MetadataRefresher(controller);
-        channel = new TransactionChannel(runtime, controller, this::handleRequest);
+        channel = new TransactionChannel(runtime, controller, shardCalls, this::handleRequest);
         orphanCounter = runtime.metrics()
                 .createCounter(
                         "transaction_orphans_total",

@@ -2,10 +2,12 @@ package io.epochlog.replication.transaction;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.call.CallProtocol;
+import io.epochlog.replication.call.ShardCalls;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
@@ -23,6 +25,8 @@ public final class TransactionChannel {
             Codec.deriveFrom(TransactionReply.class),
             TransactionReply.RETRY);
 
+    private final NodeRuntime runtime;
+    private final ShardCalls<TransactionRequest, TransactionReply> shardCalls;
     private final ControllerChannel controller;
     private final Handler partitionHandler;
     private final CallChannel<TransactionRequest, TransactionReply> calls;
@@ -31,10 +35,17 @@ public final class TransactionChannel {
     /** One side of the protocol. */
     public interface Handler extends CallProtocol.Handler<TransactionRequest, TransactionReply> {}
 
-    TransactionChannel(NodeRuntime runtime, ControllerChannel controller, Handler partitionHandler) {
+    TransactionChannel(
+            NodeRuntime runtime,
+            ControllerChannel controller,
+            ShardCalls<TransactionRequest, TransactionReply> shardCalls,
+            Handler partitionHandler) {
+        this.runtime = runtime;
+        this.shardCalls = shardCalls;
         this.controller = controller;
         this.partitionHandler = partitionHandler;
-        calls = new CallChannel<>(runtime, controller, PROTOCOL, this::findDestinationBroker, this::dispatchRequest);
+        calls = new CallChannel<>(runtime, controller, PROTOCOL, this::findDestinationBroker, this::passToShard);
+        shardCalls.registerHandler(runtime, this::dispatchRequest);
     }
 
     /** A coordinator assigns only producer IDs that lead back to it, so a partition needs no transactional ID to find it. */
@@ -59,6 +70,14 @@ public final class TransactionChannel {
                 request instanceof TransactionRequest.End
                         ? request.partitionId()
                         : findCoordinatorPartition(image, request.producer().producerId()));
+    }
+
+    /** The coordinators are on shard 0. */
+    private void passToShard(TransactionRequest request, Consumer<TransactionReply> callback) {
+        PartitionState state = request instanceof TransactionRequest.End
+                ? controller.getImage().findPartition(request.partitionId())
+                : null;
+        shardCalls.sendRequest(runtime, state == null ? 0 : state.getShardIndex(runtime.nodeId()), request, callback);
     }
 
     private void dispatchRequest(TransactionRequest request, Consumer<TransactionReply> callback) {

@@ -27,7 +27,7 @@ class FetchCodecTest {
     void encodesAndDecodesLikeTheDerivedCodec() {
         for (int index = 0; index < 2_000; index++) {
             int version = random.nextInt(FeatureVersion.V1, FeatureVersion.LATEST + 1);
-            FollowerMessage message = index % 10 == 0 ? new FollowerMessage.Hello(random.nextLong()) : createFetch();
+            FollowerMessage message = index % 10 == 0 ? new FollowerMessage.Hello(random.nextLong(), 0) : createFetch();
             ByteBuffer expectedBytes = DERIVED_CODEC.encode(message, version);
 
             assertThat(FollowerMessage.CODEC.encode(message, version)).isEqualTo(expectedBytes);

@@ -16,13 +16,20 @@ record Handshake(int minVersion, int maxVersion, int serviceIndex, int senderId,
     static final int SIZE_BYTES = 18;
     private static final int MAGIC = 0x45504F43;
 
-    static Handshake createOffer(ProtocolVersions supported, PeerService service, int senderId, int receiverId) {
-        return new Handshake(supported.min(), supported.max(), getServiceIndex(service), senderId, receiverId);
+    static Handshake createOffer(
+            ProtocolVersions supported, PeerService service, int senderId, int receiverId, int shardIndex) {
+        return new Handshake(
+                supported.min(), supported.max(), getServiceIndex(service, shardIndex), senderId, receiverId);
     }
 
+    int getShardIndex() {
+        return serviceIndex >>> Byte.SIZE;
+    }
+
+    /** The high byte names the acceptor's shard. Releases without shards send 0 there. */
     @SuppressWarnings("EnumOrdinal") // PeerService defines its ordinals as wire values.
-    static int getServiceIndex(PeerService service) {
-        return service.ordinal();
+    static int getServiceIndex(PeerService service, int shardIndex) {
+        return shardIndex << Byte.SIZE | service.ordinal();
     }
 
     /** Returns null if {@code source} does not hold a whole handshake yet. */

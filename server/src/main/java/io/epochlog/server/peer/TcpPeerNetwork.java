@@ -88,7 +88,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
     @Override
     public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
-        acceptorsByServiceIndex.put(Handshake.getServiceIndex(service), acceptor);
+        acceptorsByServiceIndex.put(Handshake.getServiceIndex(service, 0), acceptor);
     }
 
     @Override
@@ -102,8 +102,9 @@ public final class TcpPeerNetwork implements PeerNetwork {
     }
 
     @Override
-    public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
-        Handshake offer = Handshake.createOffer(versions, service, localNodeId, nodeId);
+    public PeerConnection connectToShard(
+            int nodeId, int shardIndex, Endpoint endpoint, PeerService service, PeerListener listener) {
+        Handshake offer = Handshake.createOffer(versions, service, localNodeId, nodeId, shardIndex);
         PeerChannel connection = new PeerChannel(
                 loop, log, versions, connectTimeoutMs, (peer, answer) -> handleAnswer(peer, offer, answer));
         connection.setRemoteNodeId(nodeId);
@@ -218,7 +219,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
                 || confirmed.serviceIndex() != offer.serviceIndex()) {
             throw new MalformedDataException("answer=" + answer + " does not match offer=" + offer);
         }
-        if (offer.serviceIndex() == Handshake.getServiceIndex(PeerService.CONTROL)
+        if (offer.serviceIndex() == Handshake.getServiceIndex(PeerService.CONTROL, 0)
                 && connection.getChannel().remoteAddress() instanceof InetSocketAddress address) {
             controlAddressListener.accept(offer.receiverId(), address);
         }

@@ -128,7 +128,7 @@ class TcpPeerNetworkTest {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.getOutputStream()
                     .write(ByteBufUtil.getBytes(
-                            Handshake.createOffer(ProtocolVersions.SUPPORTED, PeerService.RAFT, 1, ACCEPTOR_ID)
+                            Handshake.createOffer(ProtocolVersions.SUPPORTED, PeerService.RAFT, 1, ACCEPTOR_ID, 0)
                                     .encode()));
             assertThat(socket.getInputStream().read()).isNotNegative();
             if (sendsReset) {

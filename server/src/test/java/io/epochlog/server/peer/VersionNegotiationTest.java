@@ -94,7 +94,7 @@ class VersionNegotiationTest {
             try (Socket socket = server.accept()) {
                 assertThat(readHandshake(socket))
                         .isEqualTo(Handshake.createOffer(
-                                ProtocolVersions.SUPPORTED, PeerService.RAFT, LOCAL_ID, LATER_ID));
+                                ProtocolVersions.SUPPORTED, PeerService.RAFT, LOCAL_ID, LATER_ID, 0));
                 sendHandshakeAndMessage(socket, version, version);
                 return events.take();
             }
@@ -107,8 +107,8 @@ class VersionNegotiationTest {
     }
 
     private static void sendHandshakeAndMessage(Socket socket, int minVersion, int maxVersion) throws IOException {
-        Handshake handshake =
-                new Handshake(minVersion, maxVersion, Handshake.getServiceIndex(PeerService.RAFT), LATER_ID, LOCAL_ID);
+        Handshake handshake = new Handshake(
+                minVersion, maxVersion, Handshake.getServiceIndex(PeerService.RAFT, 0), LATER_ID, LOCAL_ID);
         MessageFraming framing = new MessageFraming(minVersion, handshake.serviceIndex(), LATER_ID, LOCAL_ID);
         socket.getOutputStream()
                 .write(ByteBufUtil.getBytes(Unpooled.buffer()

@@ -64,7 +64,7 @@ public final class ReplicaChecker {
                 views.put(broker.getBrokerId(), view);
             }
             for (ObservedReplica replica : view.replicas().values()) {
-                replica.leader = broker.node().getReplicas().findLeader(replica.log.getPartitionId());
+                replica.leader = broker.findLeader(replica.log.getPartitionId());
                 replica.checkState();
             }
         }
@@ -78,7 +78,7 @@ public final class ReplicaChecker {
     public boolean verifyWholeLogs() {
         Map<PartitionId, List<CompactionChecker.ReplicaContent>> contents = new LinkedHashMap<>();
         for (SimulatedBroker broker : List.copyOf(cluster.getRunningBrokers())) {
-            for (PartitionId partitionId : broker.node().getStore().listPartitions()) {
+            for (PartitionId partitionId : broker.listPartitions()) {
                 PartitionLog log = broker.findLog(partitionId);
                 if (log == null
                         || !broker.node().isServing()

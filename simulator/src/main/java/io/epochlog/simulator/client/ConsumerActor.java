@@ -213,7 +213,7 @@ public final class ConsumerActor extends ClientActor {
 
     /** P3: checks a broker's claim that the consumed records agree with its log exactly up to {@code offset}. */
     private void checkAgreement(SimulatedBroker broker, KnownLeader leader, long offset) {
-        PartitionLeader leadership = broker.node().getReplicas().findLeader(partitionId);
+        PartitionLeader leadership = broker.findLeader(partitionId);
         if (consumedEpochs.isEmpty() || leadership == null || leadership.getEpoch() != leader.epoch()) {
             return;
         }

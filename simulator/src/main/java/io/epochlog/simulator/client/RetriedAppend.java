@@ -32,7 +32,7 @@ public record RetriedAppend(
     }
 
     private void appendBatch(SimulatedBroker broker) {
-        PartitionLeader leader = broker.node().getReplicas().findLeader(partitionId);
+        PartitionLeader leader = broker.findLeader(partitionId);
         if (leader == null) {
             scheduleRetry();
             return;

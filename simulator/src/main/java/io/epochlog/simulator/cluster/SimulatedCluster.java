@@ -1,6 +1,7 @@
 package io.epochlog.simulator.cluster;
 
 import io.epochlog.broker.BrokerNode;
+import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
 import io.epochlog.controller.recovery.ClusterInitialization;
 import io.epochlog.controller.recovery.ClusterRecovery;
@@ -20,8 +21,6 @@ import io.epochlog.storage.file.IdentityFiles;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -56,6 +55,7 @@ public final class SimulatedCluster {
     /** For each broker, the bits flipped in its second identity file since its last successful start. */
     private final Map<Integer, Integer> identityFlipCounts = new TreeMap<>();
 
+    private final Map<Integer, List<Integer>> offlineShardsByBrokerId = new TreeMap<>();
     private boolean recovering;
     private boolean initialized;
 
@@ -157,18 +157,35 @@ public final class SimulatedCluster {
                                     settings.controller(),
                                     settings.raft()));
                 } else {
-                    brokers.put(
-                            nodeId,
-                            new SimulatedBroker(
-                                    runtime, BrokerNode.start(runtime, settings.createBrokerSettings(nodeId))));
-                    identityFlipCounts.remove(nodeId);
-                    varyBatchingDelay(runtime);
+                    startBroker(machine, runtime);
                 }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
             } catch (OperatorException refusal) {
                 handleRefusedStart(machine, refusal);
             }
+        });
+    }
+
+    /** Gives the broker at least {@code shardCount} shards from its next start. */
+    public void addShards(int brokerId, int shardCount) {
+        simulation.getNode(brokerId).addDisks(shardCount);
+    }
+
+    /** Makes the broker's later starts omit these shards, as if their disks had failed. */
+    public void setOfflineShards(int brokerId, List<Integer> shardIndexes) {
+        offlineShardsByBrokerId.put(brokerId, shardIndexes);
+    }
+
+    private void startBroker(SimulatedNode machine, NodeRuntime firstRuntime) {
+        int brokerId = machine.getNodeId();
+        BrokerSettings brokerSettings = settings.createBrokerSettings(brokerId)
+                .withShards(machine.getShardCount(), offlineShardsByBrokerId.getOrDefault(brokerId, List.of()));
+        List<NodeRuntime> runtimes = brokerSettings.profile().listOnlineShardIndexes().stream()
+                .map(shardIndex -> shardIndex == 0 ? firstRuntime : machine.startShard(firstRuntime, shardIndex))
+                .toList();
+        BrokerNode.start(runtimes, brokerSettings, node -> {
+            brokers.put(brokerId, new SimulatedBroker(runtimes, node));
+            identityFlipCounts.remove(brokerId);
+            runtimes.forEach(SimulatedCluster::varyBatchingDelay);
         });
     }
 
@@ -351,8 +368,7 @@ public final class SimulatedCluster {
     private boolean isPartitionHealthy(MetadataImage image, PartitionId partitionId, PartitionState state) {
         SimulatedBroker broker =
                 state.leader() == null ? null : brokers.get(state.leader().brokerId());
-        PartitionLeader leader =
-                broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        PartitionLeader leader = broker == null ? null : broker.findLeader(partitionId);
         return leader != null
                 && leader.getEpoch() == state.epoch()
                 && leader.isEpochCommitted()

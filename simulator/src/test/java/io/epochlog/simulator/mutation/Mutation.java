@@ -114,7 +114,7 @@ enum Mutation {
             Patch.overrideResult("storage.checkpoint.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
             Patch.overrideResult("storage.partition.LogRewriter#discardDamagedSuffix -> isRangeRepairEnabled", false)),
     DELETED_FILES_ARE_NOT_RESTORED(
-            Patch.replaceCall("broker.BrokerNode#start -> startFileMonitors", (code, _) -> code.pop())),
+            Patch.replaceCall("broker.BrokerShard#startMonitors -> startFileMonitors", (code, _) -> code.pop())),
     UNREADABLE_RAFT_LOG_STOPS_THE_START(
             Patch.overrideResult("runtime.disk.RecordFile#readRecords -> isMediaError", false)),
     ACKNOWLEDGEMENT_WITHOUT_FSYNC(
@@ -139,7 +139,7 @@ enum Mutation {
             "when a forced election succeeded",
             Patch.overrideResult("controller.admin.WriteFencing#requireLiveMembers -> noneMatch", false)),
     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED(
-            "no disk has", Patch.overrideResult("replication.ReplicaSet#applyPartition -> isRequiredToDelete", false)),
+            "no disk has", Patch.overrideResult("replication.ReplicaSet#assignRole -> isRequiredToDelete", false)),
     /** With the truncation to the lineage, a second forced election cannot restore the deleted records. */
     FORCED_ELECTION_FORGETS_DELETION(
             "below deletedOffset",

@@ -119,7 +119,7 @@ final class ClusterScenario extends Scenario {
     @Nullable
     PartitionLeader findLeader(int brokerId, PartitionId partitionId) {
         SimulatedBroker broker = cluster.findBroker(brokerId);
-        return broker == null ? null : broker.node().getReplicas().findLeader(partitionId);
+        return broker == null ? null : broker.findLeader(partitionId);
     }
 
     @Override

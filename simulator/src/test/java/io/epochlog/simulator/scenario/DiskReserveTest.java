@@ -76,7 +76,7 @@ final class DiskReserveTest {
 
         scenario.runForMs(45_000);
 
-        assertThat(scenario.getBroker(C).node().getStore().isDiskFull()).isFalse();
+        assertThat(scenario.getBroker(C).node().getStore(0).isDiskFull()).isFalse();
     }
 
     @Test
@@ -116,7 +116,7 @@ final class DiskReserveTest {
         commitBatches(1);
         SimulatedDisk disk = scenario.getNode(C).getDisk();
         disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES / reserveDivisor);
-        scenario.waitUntil(scenario.getBroker(C).node().getStore()::isDiskFull);
+        scenario.waitUntil(scenario.getBroker(C).node().getStore(0)::isDiskFull);
         scenario.runForMs(1_000);
         commitBatches(1);
         assertThat(scenario.listIsr()).containsExactly(A, B);
@@ -140,7 +140,7 @@ final class DiskReserveTest {
 
         scenario.simulation.tryRunUntil(() -> scenario.listIsr().contains(C), Scenario.TIMEOUT_MS);
         assertThat(scenario.listIsr()).containsExactly(A, B, C);
-        assertThat(scenario.getBroker(A).node().getStore().isDiskFull()).isTrue();
+        assertThat(scenario.getBroker(A).node().getStore(0).isDiskFull()).isTrue();
     }
 
     private void failOverWithFullFollower(int backlogBatchCount) throws IOException {
@@ -158,7 +158,7 @@ final class DiskReserveTest {
         SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
         disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * RESERVE_BYTES)));
         disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES * 7 / 8);
-        scenario.waitUntil(scenario.getBroker(brokerId).node().getStore()::isDiskFull);
+        scenario.waitUntil(scenario.getBroker(brokerId).node().getStore(0)::isDiskFull);
     }
 
     private void deleteAllRecords(int leaderId) {

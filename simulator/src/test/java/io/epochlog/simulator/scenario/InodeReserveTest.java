@@ -72,6 +72,6 @@ final class InodeReserveTest {
     }
 
     private boolean isDiskFull() {
-        return scenario.getBroker(C).node().getStore().isDiskFull();
+        return scenario.getBroker(C).node().getStore(0).isDiskFull();
     }
 }

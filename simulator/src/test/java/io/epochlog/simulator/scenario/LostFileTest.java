@@ -67,10 +67,7 @@ final class LostFileTest {
         scenario.getBroker(A)
                 .runtime()
                 .loop()
-                .repeatEveryMs(
-                        100,
-                        scenario.getBroker(A).node().getReplicas().findLeader(Scenario.PARTITION_ID)
-                                ::reportUnreadableLog);
+                .repeatEveryMs(100, scenario.getBroker(A).findLeader(Scenario.PARTITION_ID)::reportUnreadableLog);
 
         scenario.runForMs(4_000);
         assertThat(scenario.getLeaderId()).isEqualTo(A);
@@ -117,7 +114,7 @@ final class LostFileTest {
         // A new partition writes a WAL entry, after which the broker measures its free space.
         scenario.callController(
                 A, new ControllerRequest.AddPartitions(Scenario.TOPIC_ID, 1, 2, List.of(List.of(A, B, C)), false));
-        scenario.waitUntil(scenario.getBroker(A).node().getStore()::isDiskFull);
+        scenario.waitUntil(scenario.getBroker(A).node().getStore(0)::isDiskFull);
 
         scenario.sendRecords(A, 10);
         scenario.awaitLeader(2, B);
@@ -142,7 +139,7 @@ final class LostFileTest {
         disk.setCapacityBytes(disk.getUsedBytes());
         scenario.runForMs(1_000);
 
-        assertThat(scenario.getBroker(A).node().getStore().isDiskFull()).isTrue();
+        assertThat(scenario.getBroker(A).node().getStore(0).isDiskFull()).isTrue();
     }
 
     @Test
@@ -153,7 +150,7 @@ final class LostFileTest {
         scenario.sendRecords(A, 10_000);
         scenario.runForMs(10_000);
 
-        assertThat(scenario.getBroker(A).node().getStore().getWalStallMs()).isGreaterThan(5_000);
+        assertThat(scenario.getBroker(A).node().getStore(0).getWalStallMs()).isGreaterThan(5_000);
         assertThat(List.of(A, B, C))
                 .allMatch(brokerId -> scenario.getImage().findBroker(brokerId).live());
         assertThat(scenario.connectClient(A).fetchRecords(0, -1)).startsWith("offsets=[0, 1, 2");
@@ -171,7 +168,7 @@ final class LostFileTest {
         scenario.sendRecords(A, 10_000);
         scenario.runForMs(4_000);
 
-        assertThat(scenario.getBroker(A).node().getStore().getWalStallMs()).isGreaterThan(3_000);
+        assertThat(scenario.getBroker(A).node().getStore(0).getWalStallMs()).isGreaterThan(3_000);
         scenario.commitRecords(B, 10);
     }
 
@@ -275,7 +272,7 @@ final class LostFileTest {
     private void blockCheckpointsUntilBacklogged() throws IOException {
         disk.deleteTree("logs");
         disk.open("logs").close();
-        while (!scenario.getBroker(A).node().getStore().isBacklogged()) {
+        while (!scenario.getBroker(A).node().getStore(0).isBacklogged()) {
             commitBatches(1);
         }
     }

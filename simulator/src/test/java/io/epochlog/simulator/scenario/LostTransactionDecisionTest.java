@@ -117,7 +117,7 @@ final class LostTransactionDecisionTest {
         broker.runtime()
                 .loop()
                 .execute(() -> broker.node()
-                        .getReplicas()
+                        .getReplicas(0)
                         .getRetentionChannel()
                         .requestRelease(
                                 TransactionScenario.GROUP_ID, Map.of(Scenario.PARTITION_ID, 2L), true, replies::add));

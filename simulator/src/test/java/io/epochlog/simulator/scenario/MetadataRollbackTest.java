@@ -153,7 +153,7 @@ final class MetadataRollbackTest {
         scenario.getNode(B).getDisk().restoreBlockSnapshot(snapshot);
         startNodes(List.of(B));
 
-        assertThat(scenario.getBroker(B).node().getStore().getDiskReport().provenProcessIds())
+        assertThat(scenario.getBroker(B).node().getStore(0).getDiskReport().provenProcessIds())
                 .hasSize(2);
         assertThat(scenario.cluster.getCount("controller_disk_losses_total")).isZero();
         assertThat(scenario.getLeaderId()).isEqualTo(-1);

@@ -85,6 +85,6 @@ final class OffsetsLogElectionTest {
     }
 
     private PartitionLog getLog(int brokerId) {
-        return scenario.getBroker(brokerId).node().getStore().findLog(partitionId);
+        return scenario.getBroker(brokerId).findLog(partitionId);
     }
 }

@@ -322,7 +322,7 @@ final class PrunedEpochScenarioTest {
 
         scenario.recoverBrokers(C);
 
-        assertThat(scenario.getBroker(C).node().getStore().listPartitions())
+        assertThat(scenario.getBroker(C).listPartitions())
                 .extracting(PartitionId::topicId)
                 .containsExactlyInAnyOrder(Scenario.TOPIC_ID, topicIds.getLast());
     }

@@ -287,6 +287,6 @@ final class RebuildingOffsetsLogTest {
     }
 
     private PartitionLog getLog(int brokerId) {
-        return scenario.getBroker(brokerId).node().getStore().findLog(partitionId);
+        return scenario.getBroker(brokerId).findLog(partitionId);
     }
 }

@@ -254,7 +254,7 @@ final class RestoredBackupTest {
         scenario.startBrokers(B);
         scenario.runForMs(3_000);
 
-        assertThat(scenario.getBroker(B).node().getStore().isDiskFull()).isTrue();
+        assertThat(scenario.getBroker(B).node().getStore(0).isDiskFull()).isTrue();
         assertThat(isRestoredBrokerInSync()).isFalse();
         disk.setCapacityBytes(1 << 30);
         assertReplicaIsCompleteWhenItJoins();

@@ -10,6 +10,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.replication.ReplicaManager;
+import io.epochlog.replication.SharedReplication;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.EventLoop;
@@ -94,7 +95,7 @@ final class ScriptedScenario extends Scenario {
         LogStore store = openStore(runtime);
         ControllerChannel channel = controller.registerBroker(runtime);
         BrokerIncarnation identity = Objects.requireNonNull(channel.getIdentity());
-        ReplicaManager replicas = new ReplicaManager(runtime, settings, channel, store);
+        ReplicaManager replicas = new ReplicaManager(runtime, settings, channel, store, new SharedReplication());
         KafkaApi api = new KafkaApi(
                 runtime,
                 KafkaApiSettings.DEFAULTS,

@@ -64,8 +64,10 @@ final class SessionProxy {
         links.clear();
         return new PeerNetwork() {
             @Override
-            public PeerConnection connect(int nodeId, Endpoint endpoint, PeerService service, PeerListener listener) {
-                Link link = new Link(listener, self -> network.connect(nodeId, endpoint, service, self));
+            public PeerConnection connectToShard(
+                    int nodeId, int shardIndex, Endpoint endpoint, PeerService service, PeerListener listener) {
+                Link link =
+                        new Link(listener, self -> network.connectToShard(nodeId, shardIndex, endpoint, service, self));
                 links.add(link);
                 return link;
             }

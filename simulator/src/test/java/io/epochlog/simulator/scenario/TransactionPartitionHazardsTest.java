@@ -102,7 +102,7 @@ final class TransactionPartitionHazardsTest {
             sender.runtime()
                     .loop()
                     .execute(() -> sender.node()
-                            .getReplicas()
+                            .getReplicas(0)
                             .getTransactionParticipants()
                             .getChannel()
                             .sendRequest(delayed, replies::add));

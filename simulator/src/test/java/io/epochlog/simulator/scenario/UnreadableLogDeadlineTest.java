@@ -14,9 +14,7 @@ final class UnreadableLogDeadlineTest {
             scenario.getBroker(A)
                     .runtime()
                     .loop()
-                    .execute(
-                            scenario.getBroker(A).node().getReplicas().findLeader(Scenario.PARTITION_ID)
-                                    ::reportUnreadableLog);
+                    .execute(scenario.getBroker(A).findLeader(Scenario.PARTITION_ID)::reportUnreadableLog);
             scenario.runForMs(20_000);
         }
 

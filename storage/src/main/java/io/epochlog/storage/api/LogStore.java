@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All replicas of one broker, behind one group-committed WAL. Confined to the state thread; no method blocks. A change
+ * All replicas of one shard, behind one group-committed WAL. Confined to the state thread; no method blocks. A change
  * to a log is visible at once and becomes durable later, in the order of the calls across all logs. The store commits
  * by itself: at once when idle, and on a tick of a few milliseconds when busy. A failed fsync stops the process.
  */

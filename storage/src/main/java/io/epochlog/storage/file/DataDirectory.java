@@ -12,12 +12,29 @@ public final class DataDirectory {
     public static final String QUARANTINE = "quarantine";
     public static final String SCRUB = "scrub";
 
+    /** In the directory of shard 0, unless the broker has only that shard. */
+    public static final String SHARD_COUNT = "shard-count";
+
     /** A file ID is the number of the checkpoint that created the file, followed by a counter of this many bits. */
     public static final int FILE_COUNTER_BITS = 24;
 
     public static final List<String> SUBDIRECTORIES = List.of(WAL, LOGS, QUARANTINE);
 
+    private static final String SHARD_PREFIX = "shard-";
+
     private DataDirectory() {}
+
+    /** Returns the name of the directory of a shard above 0, which has this layout too. */
+    public static String getShardDirectory(int shardIndex) {
+        return SHARD_PREFIX + shardIndex;
+    }
+
+    /** Reverses {@link #getShardDirectory}, and returns -1 for any other name. */
+    public static int parseShardIndex(String name) {
+        return name.matches(SHARD_PREFIX + "[1-9][0-9]?")
+                ? Integer.parseInt(name.substring(SHARD_PREFIX.length()))
+                : -1;
+    }
 
     /** Returns the directory of the partition's segments in format 2. */
     public static String getPartitionDirectory(PartitionId partitionId) {

@@ -1,0 +1,105 @@
+package io.epochlog.broker;
+
+import io.epochlog.groups.GroupCoordinator;
+import io.epochlog.kafka.KafkaApi;
+import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.disk.StoreStatus;
+import io.epochlog.replication.ReplicaManager;
+import io.epochlog.replication.SharedReplication;
+import io.epochlog.replication.repair.AssignedRepairPeers;
+import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.storage.WalLogStore;
+import io.epochlog.storage.api.LogStore;
+import io.epochlog.storage.api.RepairPeers;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One store with its replicas and client sessions. Confined to its own state thread, except where noted. */
+final class BrokerShard {
+    /** What the heartbeats report about a shard. */
+    record Status(StoreStatus store, long appendStallMs, boolean saturated, long fetchDelayMs, long monotonicMs) {}
+
+    private final NodeRuntime runtime;
+    private final ControllerChannel controller;
+    private final WalLogStore store;
+    private final ReplicaManager replicas;
+    private final @Nullable KafkaApi kafkaApi;
+    private volatile Status status;
+
+    /** {@code firstShard} is null for shard 0, which has the coordinators. */
+    BrokerShard(
+            NodeRuntime runtime,
+            BrokerSettings settings,
+            ControllerChannel controller,
+            WalLogStore store,
+            SharedReplication shared,
+            @Nullable BrokerShard firstShard) {
+        this.runtime = runtime;
+        this.controller = controller;
+        this.store = store;
+        // The first listener, so that the store accepts an operation of a new version before any other listener starts
+        // one.
+        controller.addMetadataListener(
+                update -> store.raiseFeatureVersion(update.image().getFeatureVersion()));
+        replicas = new ReplicaManager(runtime, settings.replication(), controller, store, shared);
+        if (firstShard == null) {
+            GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
+            kafkaApi = new KafkaApi(
+                    runtime, settings.kafkaApi(), controller, replicas, store, groups, groups.getTransactionService());
+        } else {
+            kafkaApi = null;
+            runtime.loop()
+                    .repeatEveryMs(
+                            settings.controllerClient().heartbeatIntervalMs() / 2, () -> status = measureStatus());
+        }
+        RepairPeers peers = new AssignedRepairPeers(runtime, controller, replicas, store, store.getRepairSource());
+        store.startRepairs(peers, settings.scrub(), runtime.metrics());
+        status = measureStatus();
+    }
+
+    /** {@code registrationTask} runs on this shard's thread whenever it needs a new incarnation. */
+    void startMonitors(Runnable registrationTask) {
+        store.setListener(registrationTask::run);
+        replicas.getPlannedLosses().setRegistrationTask(registrationTask);
+        store.startFileMonitors();
+    }
+
+    /** Thread-safe. Only the shards above 0 renew it. */
+    Status getStatus() {
+        return status;
+    }
+
+    /** Thread-safe. */
+    NodeRuntime getRuntime() {
+        return runtime;
+    }
+
+    ControllerChannel getController() {
+        return controller;
+    }
+
+    LogStore getStore() {
+        return store;
+    }
+
+    ReplicaManager getReplicas() {
+        return replicas;
+    }
+
+    KafkaApi getKafkaApi() {
+        return Objects.requireNonNull(kafkaApi);
+    }
+
+    int closeSessions(int maxCount) {
+        return kafkaApi == null ? 0 : kafkaApi.closeSessions(maxCount);
+    }
+
+    private Status measureStatus() {
+        return new Status(
+                new StoreStatus(store.getDurableWalPosition(), store.isDiskFull()),
+                store.getAppendStallMs(),
+                runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated(),
+                runtime.batchingDelay().getFetchDelayMs(),
+                runtime.loop().getMonotonicMs());
+    }
+}
