@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
@@ -19,14 +20,22 @@ final class EntryCounter extends ByteBufferAccessor {
     /** A topic's name is compared or copied for each of its partitions. Valid names stay far below this total. */
     private static final long MAX_REPEATED_NAME_BYTES = 128 << 20;
 
+    /** A partition and its three replicas. */
+    private static final int ELEMENTS_PER_REASSIGNMENT = 4;
+
     private final int maxEntryCount;
+    private final int elementsPerEntry;
     private int lastLength;
     private long entryCount;
     private int lastStringBytes;
     private long repeatedNameBytes;
 
+    /** {@code buffer} is positioned at a request's header. */
     EntryCounter(ByteBuffer buffer, int maxEntryCount) {
         super(buffer);
+        elementsPerEntry = buffer.getShort(buffer.position()) == ApiKeys.ALTER_PARTITION_REASSIGNMENTS.id
+                ? ELEMENTS_PER_REASSIGNMENT
+                : 1;
         this.maxEntryCount = maxEntryCount;
     }
 
@@ -78,7 +87,7 @@ final class EntryCounter extends ByteBufferAccessor {
 
     void addEntries(int count) {
         entryCount += count;
-        if (entryCount > maxEntryCount) {
+        if (entryCount > (long) maxEntryCount * elementsPerEntry) {
             throw new InvalidRequestException(
                     "the request has more partitions, topics and other entries than client.max.request.entries="
                             + maxEntryCount);

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -49,6 +50,24 @@ class RequestLimitTest {
         client.sendRequest(createFetch(partitionCount + 1), version);
         cluster.simulation.runForMs(10);
         assertThat(client.closed).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"49999, false", "50000, true"})
+    void countsReassignmentWithThreeReplicasAsOneEntry(int partitionCount, boolean refused) {
+        var request = new AlterPartitionReassignmentsRequestData()
+                .setTopics(List.of(new AlterPartitionReassignmentsRequestData.ReassignableTopic()
+                        .setName("unknown")
+                        .setPartitions(IntStream.range(0, partitionCount)
+                                .mapToObj(index -> new AlterPartitionReassignmentsRequestData.ReassignablePartition()
+                                        .setPartitionIndex(index)
+                                        .setReplicas(List.of(1, 2, 3)))
+                                .toList())));
+        TestClient client = cluster.connectClient(1);
+        client.sendRequest(request);
+        cluster.simulation.runForMs(1_000);
+        assertThat(client.closed).isEqualTo(refused);
+        assertThat(client.getResponseCount()).isEqualTo(refused ? 0 : 1);
     }
 
     @ParameterizedTest

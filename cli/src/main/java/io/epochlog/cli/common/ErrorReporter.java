@@ -9,7 +9,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -58,15 +60,37 @@ public final class ErrorReporter
             case TimeoutException _ ->
                 "the cluster did not answer in time (see --timeout): " + failure.getMessage()
                         + describeTimeoutCause(failure);
-            case KafkaException _ ->
-                Objects.requireNonNullElse(
-                                failure.getMessage(), failure.getClass().getSimpleName())
-                        + (cause == null ? "" : ": " + cause.getMessage());
+            case KafkaException _ -> describeCauses(failure);
             case NoSuchFileException e -> e.getFile() + " does not exist";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case IOException _ -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
             default -> formatStackTrace(failure);
         };
+    }
+
+    /** Kafka's clients wrap the cause of an invalid setting several times. */
+    private static String describeCauses(Throwable failure) {
+        StringBuilder text = new StringBuilder();
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (isThrownByJaasParser(cause)) {
+                // The parser's messages can quote a part of the password.
+                return text + (text.isEmpty() ? "" : ": ")
+                        + "sasl.jaas.config is not of the form: MODULE required username=\"NAME\" password=\"PASSWORD\";";
+            }
+            String message = cause instanceof FileSystemException
+                    ? describeFailure(cause)
+                    : Objects.requireNonNullElse(
+                            cause.getMessage(), cause.getClass().getSimpleName());
+            if (text.indexOf(message) < 0) {
+                text.append(text.isEmpty() ? "" : ": ").append(message);
+            }
+        }
+        return text.toString();
+    }
+
+    private static boolean isThrownByJaasParser(Throwable failure) {
+        return Arrays.stream(failure.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().equals("org.apache.kafka.common.security.JaasConfig"));
     }
 
     /** Kafka's admin client reports only this timeout when a broker closes every connection. */

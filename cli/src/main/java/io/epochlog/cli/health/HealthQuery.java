@@ -1,6 +1,9 @@
 package io.epochlog.cli.health;
 
 import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.kafka.operator.RefusedProducer;
 import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.launcher.ClusterMetadata;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -13,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +27,8 @@ import org.apache.kafka.common.TopicPartitionInfo;
  * ACLs hide. A broker that does not answer counts as down: controllers do not watch its Kafka port, and none may be active.
  */
 public final class HealthQuery {
+    private static final int MAX_REFUSED_PRODUCER_COUNT = 20;
+
     private final ClusterView view;
     private final Set<BrokerIncarnation> liveBrokers = new HashSet<>();
 
@@ -59,7 +65,21 @@ public final class HealthQuery {
                 controllers.hasFailure() ? cluster.markDegraded() : cluster,
                 slowBrokerIds,
                 List.copyOf(awaitedBrokerIds),
+                fetchRefusedProducers(),
                 controllers);
+    }
+
+    private List<RefusedProducer> fetchRefusedProducers() {
+        return liveBrokers.stream()
+                .map(BrokerIncarnation::brokerId)
+                .sorted()
+                .flatMap(brokerId -> view.askBroker(brokerId, new OperatorRequest.ListRefusedProducers())
+                                instanceof OperatorResponse.RefusedProducers(List<RefusedProducer> producers)
+                        ? producers.stream()
+                        : Stream.empty())
+                .distinct()
+                .limit(MAX_REFUSED_PRODUCER_COUNT)
+                .toList();
     }
 
     private TopicDescription describeTopic(Topic topic, ControllerHealth controllers, WritablePartitions writable) {

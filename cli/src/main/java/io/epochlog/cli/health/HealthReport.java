@@ -3,7 +3,9 @@ package io.epochlog.cli.health;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ConnectionOptions;
+import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.kafka.operator.RefusedProducer;
 import io.epochlog.launcher.ClusterHealth;
 import java.util.List;
 import java.util.Objects;
@@ -14,11 +16,13 @@ import org.apache.kafka.common.errors.AuthorizationException;
  * The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded.
  *
  * @param awaitedBrokers the brokers that are down, are not declared lost, and hold a replica of a partition without a leader
+ * @param refusedProducers those of the last minutes; they do not affect the status
  */
 public record HealthReport(
         @JsonUnwrapped ClusterHealth cluster,
         List<Integer> slowBrokers,
         List<Integer> awaitedBrokers,
+        List<RefusedProducer> refusedProducers,
         ControllerHealth controllers) {
     public static HealthReport fetchReport(ConnectionOptions connection) {
         try {
@@ -34,12 +38,20 @@ public record HealthReport(
                 failure instanceof ExecutionException
                         ? Objects.requireNonNullElse(failure.getCause(), failure)
                         : failure);
-        return new HealthReport(cluster, List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
+        return new HealthReport(
+                cluster, List.of(), List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
     }
 
     /** Adds the commands that end the waits of elections. {@code connectionArguments} are as a shell reads them. */
     public String formatWithCommands(String connectionArguments) {
         StringBuilder text = new StringBuilder(formatSummary());
+        for (RefusedProducer producer : refusedProducers) {
+            text.append("\nrefused producer: %s, topic %s: %s"
+                    .formatted(
+                            Table.formatCell(producer.client()),
+                            producer.topic(),
+                            Table.formatCell(producer.reason())));
+        }
         if (!awaitedBrokers.isEmpty()) {
             text.append("\nStart the brokers that elections wait for. Only if a broker's disk is gone for good, run:");
         }

@@ -81,6 +81,9 @@ public final class OperatorHandler implements RequestDecoder {
                 callback.accept(new OperatorResponse.SlowBrokers(
                         context.controller().getImage().listSlowBrokerIds()));
             case OperatorRequest.DescribeUsage _ -> callback.accept(usageSampler.createReport());
+            case OperatorRequest.ListRefusedProducers _ ->
+                callback.accept(
+                        new OperatorResponse.RefusedProducers(context.refusals().listRefusedProducers()));
             case OperatorRequest.ListQuarantineFiles _ ->
                 context.store()
                         .getQuarantine()

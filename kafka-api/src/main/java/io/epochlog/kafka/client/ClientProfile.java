@@ -11,6 +11,7 @@ import static io.epochlog.kafka.client.ClientBehavior.KEEPS_ERRORS_OF_LISTING_VE
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
+import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
@@ -68,6 +69,8 @@ public final class ClientProfile {
             new Rule(matchName("").and(matchClientId("sarama|kafka-python.*").negate()), IGNORES_REFUSED_DELETION),
             new Rule(matchName("kafka-python|platformatic-kafka"), KEEPS_TIMESTAMPS),
             new Rule(matchClientId("kafka-python-producer-\\d+"), PRESUMABLY_KEEPS_TIMESTAMPS),
+            // A source connector of Kafka Connect.
+            new Rule(matchClientId("connector-producer-.*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),
             new Rule(matchClientId("kafka-python-[12]\\..*"), MERGES_LISTINGS, ACCEPTS_CLUSTER_LISTING),
             new Rule(matchClientId("(aiokafka-|kafka-python-(1|2\\.0)\\.).*"), NEVER_PROBES_VERSIONS));

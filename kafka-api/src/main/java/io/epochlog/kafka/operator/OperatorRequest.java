@@ -109,4 +109,8 @@ public sealed interface OperatorRequest {
     /** Asks for the receiver's {@link OperatorResponse.Usage}. */
     @WireTag(460)
     record DescribeUsage() implements OperatorRequest {}
+
+    /** Asks for the receiver's {@link OperatorResponse.RefusedProducers}. */
+    @WireTag(461)
+    record ListRefusedProducers() implements OperatorRequest {}
 }

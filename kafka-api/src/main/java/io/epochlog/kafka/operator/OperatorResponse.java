@@ -101,6 +101,9 @@ public sealed interface OperatorResponse {
     @WireTag(442)
     record ReleasedOffsets(Map<PartitionId, Long> offsets) implements OperatorResponse {}
 
+    @WireTag(461)
+    record RefusedProducers(List<RefusedProducer> producers) implements OperatorResponse {}
+
     /** A broker's load since the previous report, with amounts per second. {@code produceP99Ms} is -1 without Produce requests. */
     @WireTag(460)
     record Usage(long usableDiskBytes, long produceP99Ms, List<ClientUsage> busiestClients)

@@ -73,7 +73,7 @@ public final class ProduceErrors {
             case CONFLICT ->
                 new ApiError(
                         Errors.INVALID_RECORD,
-                        "the batch was not appended, because it may repeat or precede stored records of this producer");
+                        "the batch was not appended, because it may repeat or precede stored records of this producer; replace the producer if this repeats");
             // aiokafka does not retry KAFKA_STORAGE_ERROR.
             case DISK_FULL -> new ApiError(Errors.NOT_LEADER_OR_FOLLOWER, "the leader's disk is nearly full");
         };

@@ -193,7 +193,7 @@ final class ProduceOperation implements ResponseFrame {
             ApiError refusal =
                     validationError != null || entry == null ? validationError : findRefusal(entry.topic(), batch);
             if (refusal != null) {
-                refuseBatch(refusal);
+                refuseBatch(entry == null ? null : entry.topic(), refusal);
                 if (refusal.error().exception() instanceof RetriableException) {
                     // The leader has not seen this batch, and must not skip it when its successors are repeated.
                     exchange.getSession().renewConnectionId();
@@ -307,7 +307,9 @@ final class ProduceOperation implements ResponseFrame {
             String limitViolation =
                     ProduceErrors.describeLimitViolation(status, appendedTopic, sizeBytes, maxTimestampMs);
             if (limitViolation != null) {
-                refuseBatch(new ApiError(error.error(), limitViolation));
+                refuseBatch(appendedTopic, new ApiError(error.error(), limitViolation));
+            } else if (error.error() == Errors.INVALID_RECORD || error.error() == Errors.INVALID_TIMESTAMP) {
+                refuseBatch(appendedTopic, error);
             } else {
                 setError(error);
             }
@@ -322,8 +324,12 @@ final class ProduceOperation implements ResponseFrame {
             errorMessage = error.message();
         }
 
-        private void refuseBatch(ApiError refusal) {
+        private void refuseBatch(@Nullable Topic targetTopic, ApiError refusal) {
             setError(refusal);
+            if (targetTopic != null && !(refusal.error().exception() instanceof RetriableException)) {
+                context.refusals()
+                        .recordRefusedProducer(exchange.describeClient(), targetTopic.name(), refusal.message());
+            }
             context.refusals()
                     .recordRefusal(
                             refusal.error() == Errors.POLICY_VIOLATION

@@ -37,7 +37,7 @@ public record KafkaApiSettings(
     private static final int MIB = 1 << 20;
 
     public static final KafkaApiSettings DEFAULTS = new KafkaApiSettings(
-            16 * MIB,
+            17 * MIB,
             64 * MIB,
             64,
             16 * MIB,

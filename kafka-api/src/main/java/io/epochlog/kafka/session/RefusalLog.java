@@ -1,9 +1,11 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.common.ApiError;
+import io.epochlog.kafka.operator.RefusedProducer;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -46,6 +48,7 @@ public final class RefusalLog {
 
     private final EventLoop loop;
     private final Map<Kind, Metrics.Counter> counters = new TreeMap<>();
+    private final RefusedProducers refusedProducers = new RefusedProducers();
     private final Map<Kind, Long> nextLogTimesMs = new TreeMap<>();
 
     public RefusalLog(NodeRuntime runtime) {
@@ -60,6 +63,16 @@ public final class RefusalLog {
                 kind,
                 () -> "closing the connection from "
                         + session.getClientAddress().getHostAddress() + ": " + reason);
+    }
+
+    /** {@code client} can contain a client's text. */
+    public void recordRefusedProducer(String client, String topicName, String reason) {
+        refusedProducers.addRefusal(
+                new RefusedProducer(ApiError.truncateMessage(client), topicName, reason), loop.getMonotonicMs());
+    }
+
+    public List<RefusedProducer> listRefusedProducers() {
+        return refusedProducers.listRecent(loop.getMonotonicMs());
     }
 
     /** {@code message} can contain a client's text, so its control characters are replaced. */

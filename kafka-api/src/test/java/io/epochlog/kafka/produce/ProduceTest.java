@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.kafka.operator.RefusedProducer;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.setting.TopicConfig;
@@ -134,6 +137,20 @@ class ProduceTest {
                                 MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])))
                         .baseOffset())
                 .isZero();
+    }
+
+    @Test
+    void listsEachRefusedProducerOnceForFiveMinutes() {
+        MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+        client.produceBatch(topic, 0, batch);
+        String reason = client.produceBatch(topic, 0, batch).errorMessage();
+
+        assertThat(client.callOperator(new OperatorRequest.ListRefusedProducers()))
+                .isEqualTo(new OperatorResponse.RefusedProducers(
+                        List.of(new RefusedProducer("client.id=test at 127.0.0.1", topic.name(), reason))));
+        cluster.simulation.runForMs(300_000);
+        assertThat(client.callOperator(new OperatorRequest.ListRefusedProducers()))
+                .isEqualTo(new OperatorResponse.RefusedProducers(List.of()));
     }
 
     @Test

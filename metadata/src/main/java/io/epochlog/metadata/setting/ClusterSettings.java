@@ -24,7 +24,7 @@ public record ClusterSettings(Map<String, String> overrides) {
             "auto.create.topics.enable",
             "false",
             SettingType.BOOLEAN,
-            "Whether a client's use of an unknown topic creates it.");
+            "Whether a client's use of an unknown topic creates it. While it is unset, only Kafka Connect's sources do.");
     private static final List<CreationSetting> CREATION_SETTINGS =
             List.of(PARTITION_COUNT, REPLICATION_FACTOR, AUTOMATIC_CREATION);
 
@@ -56,6 +56,10 @@ public record ClusterSettings(Map<String, String> overrides) {
 
     public boolean isAutomaticCreationEnabled() {
         return Boolean.parseBoolean(getValue(AUTOMATIC_CREATION));
+    }
+
+    public boolean isAutomaticCreationConfigured() {
+        return overrides.containsKey(AUTOMATIC_CREATION.key());
     }
 
     public String getValue(TopicSetting setting) {

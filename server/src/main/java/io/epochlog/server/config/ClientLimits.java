@@ -8,7 +8,8 @@ package io.epochlog.server.config;
  */
 public record ClientLimits(
         int maxRequestBytes, int maxConnections, long maxBufferedBytes, long transferTimeoutMs, long idleTimeoutMs) {
-    public static final ClientLimits DEFAULTS = new ClientLimits(16 << 20, 50_000, 192 << 20, 30_000, 600_000);
+    /** A request holds the largest batch that a topic permits, and its header. */
+    public static final ClientLimits DEFAULTS = new ClientLimits(17 << 20, 50_000, 192 << 20, 30_000, 600_000);
 
     private static final int RESERVED_FILE_COUNT = 1_000;
 

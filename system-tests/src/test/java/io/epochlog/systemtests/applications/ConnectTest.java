@@ -47,7 +47,6 @@ class ConnectTest {
     void copiesEachLineOnceThroughBrokerKillsAndWorkerRestart() throws Exception {
         Path inputFile = Files.createFile(directory.resolve("input"));
         Path outputFile = Files.createFile(directory.resolve("output"));
-        fixture.getClients().createTopic("lines", 1);
         int lineCount;
         try (TestProcess worker = startWorker()) {
             createConnector(worker, "FileStreamSource", "topic", inputFile);

@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** MirrorMaker 2 from Apache Kafka to epochlog. */
+/** MirrorMaker 2 between Apache Kafka and epochlog. */
 @Tag("long")
 class MirrorMakerTest {
     @AutoClose
@@ -41,7 +43,8 @@ class MirrorMakerTest {
     @TempDir
     Path directory;
 
-    private final StockClients source = new StockClients(kafka.getCluster().getBootstrapServers());
+    private final StockClients kafkaClients =
+            new StockClients(kafka.getCluster().getBootstrapServers());
 
     @BeforeAll
     static void startKafka() throws IOException {
@@ -50,13 +53,13 @@ class MirrorMakerTest {
 
     @Test
     void copiesEachRecordOnceWithDefaultsAndIdempotence() throws Exception {
-        source.createTopic("events", 3);
+        kafkaClients.createTopic("events", 3);
         String idempotenceSettings =
                 ApplicationChecks.readClientSettings("connect.properties").replaceAll("(?m)^(?=\\w)", "epochlog.");
         try (TestProcess mirrorMaker = startMirrorMaker(
                 "clusters=kafka,epochlog\nkafka->epochlog.enabled=true\n" + idempotenceSettings, "events")) {
             writeThroughBrokerKills(mirrorMaker, "events", "kafka.events");
-            assertCopy(mirrorMaker, "events", "kafka.events");
+            assertCopy(mirrorMaker, kafkaClients, "events", fixture.getClients(), "kafka.events");
         }
     }
 
@@ -64,16 +67,16 @@ class MirrorMakerTest {
     @Test
     void migratesRecordsSettingsAndConsumerOffsets() throws Exception {
         StockClients target = fixture.getClients();
-        source.createTopic("usage", 3, Map.of("retention.ms", "172800000", "segment.bytes", "104857600"));
+        kafkaClients.createTopic("usage", 3, Map.of("retention.ms", "172800000", "segment.bytes", "104857600"));
         writeAbortedRecords("usage");
-        source.produceRecords("usage", 300);
+        kafkaClients.produceRecords("usage", 300);
         commitEndOffsets("usage");
         try (TestProcess mirrorMaker =
                 startMirrorMaker(ApplicationChecks.readClientSettings("mirror-maker.properties"), "usage")) {
             writeThroughBrokerKills(mirrorMaker, "usage", "usage");
             commitEndOffsets("usage");
             Map<TopicPartition, Long> expectedOffsets = new HashMap<>();
-            assertCopy(mirrorMaker, "usage", "usage")
+            assertCopy(mirrorMaker, kafkaClients, "usage", target, "usage")
                     .forEach(record ->
                             expectedOffsets.put(new TopicPartition("usage", record.partition()), record.offset() + 1));
             ApplicationChecks.waitForValue(
@@ -94,6 +97,33 @@ class MirrorMakerTest {
                 .containsPattern("\\bretention.ms\\W+172800000");
     }
 
+    @Test
+    void copiesRecordsAndRetentionBackToKafka() throws Exception {
+        StockClients epochlog = fixture.getClients();
+        epochlog.createTopic("logs", 3, Map.of("require.idempotence", "false"));
+        try (TestProcess mirrorMaker = startMirrorMaker(
+                        ApplicationChecks.readClientSettings("mirror-maker-to-kafka.properties"), "logs");
+                KafkaProducer<String, String> producer = epochlog.createProducer(Map.of())) {
+            ApplicationChecks.writeThroughBrokerKills(
+                    fixture.getCluster(),
+                    mirrorMaker,
+                    index -> producer.send(new ProducerRecord<>("logs", "key-" + index, "value-" + index)),
+                    () -> ApplicationChecks.readCommitted(kafkaClients, "logs").size());
+            producer.flush();
+            assertCopy(mirrorMaker, epochlog, "logs", kafkaClients, "logs");
+        }
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "logs");
+        try (Admin admin = kafkaClients.createAdmin()) {
+            assertThat(admin.describeConfigs(List.of(topic))
+                            .all()
+                            .get()
+                            .get(topic)
+                            .get("retention.ms")
+                            .value())
+                    .isEqualTo("-1");
+        }
+    }
+
     private TestProcess startMirrorMaker(String settings, String topic) throws IOException {
         Path settingsFile = Files.writeString(
                 directory.resolve("mirror-maker.properties"),
@@ -102,14 +132,15 @@ class MirrorMakerTest {
                 epochlog.bootstrap.servers=%s
                 listeners=http://127.0.0.1:0
                 topics=%s
-                """.formatted(source.bootstrapServers(), fixture.getBootstrapServers(), topic));
+                """.formatted(kafkaClients.bootstrapServers(), fixture.getBootstrapServers(), topic));
         return ApacheKafka.createApplication("org.apache.kafka.connect.mirror.MirrorMaker", settingsFile.toString())
                 .start();
     }
 
     /** These are not copied, so the clusters' offsets differ. */
     private void writeAbortedRecords(String topic) {
-        try (KafkaProducer<String, String> producer = source.createProducer(Map.of("transactional.id", "aborting"))) {
+        try (KafkaProducer<String, String> producer =
+                kafkaClients.createProducer(Map.of("transactional.id", "aborting"))) {
             producer.initTransactions();
             producer.beginTransaction();
             IntStream.range(0, 100)
@@ -120,7 +151,7 @@ class MirrorMakerTest {
     }
 
     private void commitEndOffsets(String topic) {
-        try (KafkaConsumer<String, String> consumer = source.createConsumer(Map.of("group.id", "billing"))) {
+        try (KafkaConsumer<String, String> consumer = kafkaClients.createConsumer(Map.of("group.id", "billing"))) {
             StockClients.readToEnd(
                     consumer,
                     IntStream.range(0, 3)
@@ -132,7 +163,7 @@ class MirrorMakerTest {
 
     private void writeThroughBrokerKills(TestProcess mirrorMaker, String sourceTopic, String targetTopic)
             throws Exception {
-        try (KafkaProducer<String, String> producer = source.createProducer(Map.of())) {
+        try (KafkaProducer<String, String> producer = kafkaClients.createProducer(Map.of())) {
             ApplicationChecks.writeThroughBrokerKills(
                     fixture.getCluster(),
                     mirrorMaker,
@@ -143,11 +174,12 @@ class MirrorMakerTest {
     }
 
     /** Returns the target's records, which must equal the source's in partition, order and content. */
-    private List<LogRecord> assertCopy(TestProcess mirrorMaker, String sourceTopic, String targetTopic) {
+    private List<LogRecord> assertCopy(
+            TestProcess mirrorMaker, StockClients source, String sourceTopic, StockClients target, String targetTopic) {
         List<String> expectedContent = formatContent(ApplicationChecks.readCommitted(source, sourceTopic));
         List<LogRecord> records = ApplicationChecks.waitForValue(
                 mirrorMaker,
-                () -> ApplicationChecks.readCommitted(fixture.getClients(), targetTopic),
+                () -> ApplicationChecks.readCommitted(target, targetTopic),
                 actual -> Set.copyOf(formatContent(actual)).containsAll(expectedContent));
         assertThat(formatContent(records)).isEqualTo(expectedContent);
         assertThat(mirrorMaker.readErrorOutput())
