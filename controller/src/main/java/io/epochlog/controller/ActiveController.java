@@ -30,7 +30,6 @@ import io.epochlog.controller.health.SlowBrokerPolicy;
 import io.epochlog.controller.membership.BrokerMembership;
 import io.epochlog.controller.membership.ProposalHandler;
 import io.epochlog.controller.placement.ReplicaPlacer;
-import io.epochlog.controller.placement.TopicValidation;
 import io.epochlog.controller.recovery.BarrierTracker;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
@@ -54,7 +53,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +79,7 @@ final class ActiveController {
     private final SlowBrokerPolicy slowBrokers;
     private final RecoveryElections recoveries;
     private final Reassignments reassignments;
+    private final ReassignmentOperations reassignmentOperations;
     private final ProposalHandler proposals;
     private final TopicOperations topics;
     private final FirstOffsets firstOffsets;
@@ -130,8 +129,11 @@ final class ActiveController {
                 metrics,
                 elections,
                 brokerId ->
-                        detector.isHealthyFor(brokerId, settings.leaderBalance().delayMs()));
+                        detector.isHealthyFor(brokerId, settings.leaderBalance().delayMs()),
+                detector::isDiskFull);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
+        reassignmentOperations = new ReassignmentOperations(
+                settings.limits(), this::createPlacer, detector::isDiskFull, reassignments, membership);
         recoveries = new RecoveryElections(elections);
 
         firstOffsets = new FirstOffsets(detector::getObservedMs);
@@ -143,7 +145,8 @@ final class ActiveController {
                 reassignments,
                 detector,
                 firstOffsets);
-        topics = new TopicOperations(settings.limits(), this::createPlacer, elections, firstOffsets);
+        topics = new TopicOperations(
+                settings.limits(), this::createPlacer, detector::isDiskFull, elections, firstOffsets);
         topicIdRetirement =
                 new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
@@ -376,11 +379,14 @@ final class ActiveController {
             case ControllerRequest.ForceElection force -> recoveries.forceElection(batch, force);
             case ControllerRequest.ElectPreferredLeader elect ->
                 balancer.electPreferredLeader(batch, elect.partitionId());
-            case ControllerRequest.Reassign move -> reassignPartition(batch, move);
-            case ControllerRequest.CancelReassignment cancel -> cancelReassignment(batch, cancel.partitionId());
+            case ControllerRequest.Reassign move -> reassignmentOperations.reassignPartition(batch, move);
+            case ControllerRequest.ReassignShards moves -> reassignmentOperations.reassignShards(batch, moves);
+            case ControllerRequest.CancelReassignment cancel ->
+                reassignmentOperations.cancelReassignment(batch, cancel.partitionId());
             case ControllerRequest.SetDraining drain ->
                 membership.setDraining(batch, drain.brokerId(), drain.draining());
-            case ControllerRequest.Decommission decommission -> decommissionBroker(batch, decommission.brokerId());
+            case ControllerRequest.Decommission decommission ->
+                reassignmentOperations.decommissionBroker(batch, decommission.brokerId());
             case ControllerRequest.DescribeControllers _ ->
                 reply = describeControllers(
                         batch, batch.getState().getPartitionIndex().leaderless());
@@ -396,7 +402,8 @@ final class ActiveController {
             case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.ExpireRecords expire -> expireRecords(batch, expire);
-            case ControllerRequest.CancelDecommission cancel -> cancelDecommission(batch, cancel.brokerId());
+            case ControllerRequest.CancelDecommission cancel ->
+                reassignmentOperations.cancelDecommission(batch, cancel.brokerId());
             case ControllerRequest.FinalizeUpgrade _ -> finalizeUpgrade(batch);
             case ControllerRequest.AddControllers add ->
                 ControllerAddition.addControllers(log, committedState.get().getImage(), add.endpoints());
@@ -468,90 +475,20 @@ final class ActiveController {
         });
     }
 
-    private void reassignPartition(WriteBatch batch, ControllerRequest.Reassign request) {
-        List<Integer> currentIds = RequestException.requirePartition(batch.getImage(), request.partitionId())
-                .getCombinedReplicas();
-        for (int brokerId : request.targetReplicas()) {
-            if (!currentIds.contains(brokerId)) {
-                TopicValidation.checkReplicaLimit(batch.getState(), brokerId, 1, settings.limits());
-            }
-        }
-        reassignments.reassignPartition(batch, request.partitionId(), request.targetReplicas());
-    }
-
-    private void decommissionBroker(WriteBatch batch, int brokerId) {
-        RequestException.requireBroker(batch.getImage(), brokerId);
-        membership.setDecommissioning(batch, brokerId, true);
-
-        ReplicaPlacer placer = createPlacer(batch.getState());
-        for (PartitionId partitionId : Reassignments.listPresentAndPendingReplicas(batch, brokerId)) {
-            reassignments.reassignPartition(batch, partitionId, selectTargetReplicas(batch, placer, partitionId));
-        }
-        membership.setDraining(batch, brokerId, true);
-    }
-
-    /** A move ends only once all its targets are in sync, so a replica that cannot catch up is replaced too, if possible. */
-    private List<Integer> selectTargetReplicas(WriteBatch batch, ReplicaPlacer placer, PartitionId partitionId) {
-        List<Integer> replicas = batch.getPartition(partitionId).getFinalReplicas();
-        IntPredicate isEligible = createTargetFilter(batch, partitionId);
-        try {
-            return placer.replaceReplicas(replicas, brokerId -> canStoreReplicas(batch, brokerId), isEligible);
-        } catch (RequestException _) {
-            return placer.replaceReplicas(replicas, _ -> true, isEligible);
-        }
-    }
-
-    /** A broker that gets a replica back is no longer being decommissioned. */
-    private void cancelReassignment(WriteBatch batch, PartitionId partitionId) {
-        for (int brokerId : batch.getState().getOriginalReplicas(partitionId)) {
-            if (batch.getState().getEvidence(brokerId).decommissioning()) {
-                membership.setDraining(batch, brokerId, false);
-            }
-        }
-        reassignments.cancelReassignment(batch, partitionId);
-    }
-
-    /** A partition cannot simply return to its original replicas, since others of them may be leaving too. */
-    private void cancelDecommission(WriteBatch batch, int brokerId) {
-        membership.setDraining(batch, brokerId, false);
-        ReplicaPlacer placer = createPlacer(batch.getState());
-        batch.getState().getOriginalAssignments().forEach((partitionId, originalReplicas) -> {
-            List<Integer> targetReplicas = batch.getPartition(partitionId).targetReplicas();
-            if (originalReplicas.contains(brokerId) && !targetReplicas.contains(brokerId)) {
-                reassignments.reassignPartition(
-                        batch,
-                        partitionId,
-                        placer.replaceReplicas(originalReplicas, _ -> true, createTargetFilter(batch, partitionId)));
-            }
-        });
-    }
-
-    /** Accepts the brokers that can store a replica of the partition within their replica limit. */
-    private IntPredicate createTargetFilter(WriteBatch batch, PartitionId partitionId) {
-        List<Integer> currentIds = batch.getPartition(partitionId).getCombinedReplicas();
-        return brokerId -> canStoreReplicas(batch, brokerId)
-                && (currentIds.contains(brokerId)
-                        || batch.getState().getPartitionIndex().getReplicaCount(brokerId)
-                                < settings.limits().maxReplicasPerBroker());
-    }
-
-    private boolean canStoreReplicas(WriteBatch batch, int brokerId) {
-        return !detector.isDiskFull(brokerId)
-                && !batch.getState().getEvidence(brokerId).declaredLost();
-    }
-
     private ControllerReply describeControllers(WriteBatch batch, Set<PartitionId> partitionIds) {
         Map<Integer, Endpoint> voters = new TreeMap<>(log.getControllerEndpoints());
         voters.keySet().retainAll(log.listVoterIds());
+        Map<Integer, List<Integer>> fullShardIndexesByBroker = new TreeMap<>();
+        batch.getImage().getBrokers().stream()
+                .filter(BrokerState::live)
+                .map(broker -> broker.identity().brokerId())
+                .forEach(brokerId -> fullShardIndexesByBroker.put(brokerId, detector.listFullShardIndexes(brokerId)));
+        fullShardIndexesByBroker.values().removeIf(List::isEmpty);
         return new ControllerReply.ControllerStatus(
                 runtime.nodeId(),
                 voters,
                 log.listFailedPeerIds(),
-                batch.getImage().getBrokers().stream()
-                        .filter(BrokerState::live)
-                        .map(broker -> broker.identity().brokerId())
-                        .filter(detector::isDiskFull)
-                        .toList(),
+                List.copyOf(fullShardIndexesByBroker.keySet()),
                 batch.getImage().getIndex(),
                 partitionIds.size(),
                 partitionIds.stream()
@@ -564,7 +501,8 @@ final class ActiveController {
                         .filter(brokerId ->
                                 batch.getState().getEvidence(brokerId).declaredLost())
                         .toList(),
-                ExitEvidence.listAwaitedMovedIds(batch.getState()));
+                ExitEvidence.listAwaitedMovedIds(batch.getState()),
+                fullShardIndexesByBroker);
     }
 
     private ReplicaPlacer createPlacer(ControllerState state) {

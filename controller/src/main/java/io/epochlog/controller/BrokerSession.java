@@ -193,9 +193,7 @@ final class BrokerSession {
         identity = sender;
         pushedIndex = Math.max(pushedIndex, heartbeat.imageIndex());
         pushedBytes = 0;
-        controller
-                .getDetector()
-                .recordHeartbeat(broker, heartbeat.walPosition(), heartbeat.walStallMs(), heartbeat.diskFull());
+        controller.getDetector().recordHeartbeat(broker, heartbeat.getStoresByShard(), heartbeat.walStallMs());
         if (firstHeartbeat) {
             controller.getUpgrade().recordProtocolVersion(sender, connection.getProtocolVersion());
             if (connection.getProtocolVersion() < FeatureVersion.V4) {

@@ -69,7 +69,7 @@ public final class ControllerWarmUp {
         ExitEvidence exits = new ExitEvidence();
         detector = new FailureDetector(runtime, settings.failureDetection(), () -> state, exits, () -> {});
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
-        Reassignments reassignments = new Reassignments(metrics, elections, _ -> true);
+        Reassignments reassignments = new Reassignments(metrics, elections, _ -> true, detector::isDiskFull);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         RecoveryElections recoveries = new RecoveryElections(elections);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
@@ -122,6 +122,7 @@ public final class ControllerWarmUp {
         TopicOperations topics = new TopicOperations(
                 ControllerSettings.DEFAULTS.limits(),
                 current -> new ReplicaPlacer(current, ControllerSettings.DEFAULTS.peerLimit(), new SplittableRandom(1)),
+                detector::isDiskFull,
                 elections,
                 firstOffsets);
         for (int index = 0; index < TOPIC_COUNT; index++) {

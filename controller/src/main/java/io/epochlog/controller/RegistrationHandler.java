@@ -3,14 +3,17 @@ package io.epochlog.controller;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.health.FailureDetector;
 import io.epochlog.controller.health.ProcessProbe;
+import io.epochlog.controller.placement.ShardValidation;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.disk.StoreStatus;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +43,9 @@ final class RegistrationHandler {
 
     void handleRegister(BrokerMessage.Register message) {
         if (busy
-                || !session.checkCompatibility(
-                        message.report().clusterId(), message.report().metadataIndex(), 0)) {
+                || !message.getReportsByShard().values().stream()
+                        .allMatch(
+                                report -> session.checkCompatibility(report.clusterId(), report.metadataIndex(), 0))) {
             return;
         }
         if (brokerId < 0 || controller.isVoter(brokerId)) {
@@ -92,6 +96,14 @@ final class RegistrationHandler {
     private void writeRegistration(WriteBatch batch, BrokerMessage.Register message) {
         if (!isRegisteredBy(batch.getState(), message, message.sequence())
                 && message.previousIncarnation() == batch.getState().getLastIncarnation(brokerId)) {
+            String problem = ShardValidation.findRegistrationProblem(batch.getState(), brokerId, message);
+            if (problem != null) {
+                batch.addCommitCallback(() -> {
+                    busy = false;
+                    refuseRegistration(problem);
+                });
+                return;
+            }
             controller.getMembership().registerBroker(batch, brokerId, message);
         }
         batch.addCommitCallback(() -> {
@@ -108,14 +120,23 @@ final class RegistrationHandler {
                         new BrokerIncarnation(brokerId, state.getLastIncarnation(brokerId)), null));
                 return;
             }
-            controller.getDetector().recordHeartbeat(broker, message.report().walPosition(), 0, false);
+            Map<Integer, StoreStatus> stores = new TreeMap<>();
+            message.getReportsByShard()
+                    .forEach((shardIndex, report) ->
+                            stores.put(shardIndex, new StoreStatus(report.walPosition(), false)));
+            controller.getDetector().recordHeartbeat(broker, stores, 0);
+            Map<Integer, Long> lossIncarnations = new TreeMap<>();
+            state.getEvidence(brokerId)
+                    .furtherStores()
+                    .forEach((shardIndex, store) ->
+                            lossIncarnations.put(shardIndex, store.losses().diskIncarnation()));
             session.sendMessage(new ControllerMessage.Registered(
                     message.sequence(),
                     Objects.requireNonNull(state.getImage().getClusterId()),
                     broker.identity().incarnation(),
                     state.getImage().getIndex(),
                     state.getEvidence(brokerId).losses().diskIncarnation(),
-                    Map.of()));
+                    lossIncarnations));
         });
     }
 

@@ -43,7 +43,7 @@ class ScaleTest {
                 () -> ReplicaPlacerTest.createTopics(setup, BROKER_COUNT / 10, 10 * PARTITIONS_PER_BROKER));
         ControllerState state = setup.getState();
         LeaderElections elections =
-                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, _ -> false);
+                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, (_, _) -> false);
         for (int brokerId = 0; brokerId < 5; brokerId++) {
             WriteBatch batch = new WriteBatch(state);
             BrokerState broker = batch.getBroker(brokerId);

@@ -95,6 +95,9 @@ public final class ChangeOrder {
             case ControllerRequest.AddPartitions add when !add.validateOnly() -> checkNotRecreated(add.topicId());
             case ControllerRequest.DeleteRecords delete -> addRecordDeletion(delete);
             case ControllerRequest.Reassign move -> addPartitionChange(move.partitionId(), "assignment", request);
+            case ControllerRequest.ReassignShards moves ->
+                moves.targetsByPartition()
+                        .forEach((partitionId, target) -> addPartitionChange(partitionId, "assignment", target));
             case ControllerRequest.CancelReassignment cancel ->
                 addPartitionChange(cancel.partitionId(), "assignment", request);
             // Each forced election can drop other records, so no two count as the same value.

@@ -2,10 +2,12 @@ package io.epochlog.controller.admin;
 
 import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.controller.common.RequestException;
+import io.epochlog.controller.common.ShardPredicate;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.LeaderElections;
 import io.epochlog.controller.election.PartitionTransitions;
 import io.epochlog.controller.placement.ReplicaPlacer;
+import io.epochlog.controller.placement.ShardPlacer;
 import io.epochlog.controller.placement.TopicValidation;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
@@ -16,6 +18,7 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -39,6 +42,7 @@ public final class TopicOperations {
     private static final int MAX_PARTITIONS_PER_TOPIC = 100_000;
 
     private final Function<ControllerState, ReplicaPlacer> placerFactory;
+    private final ShardPredicate isDiskFull;
     private final LeaderElections elections;
     private final FirstOffsets firstOffsets;
     private final ControllerSettings.StateLimits limits;
@@ -46,11 +50,13 @@ public final class TopicOperations {
     public TopicOperations(
             ControllerSettings.StateLimits limits,
             Function<ControllerState, ReplicaPlacer> placerFactory,
+            ShardPredicate isDiskFull,
             LeaderElections elections,
             FirstOffsets firstOffsets) {
         this.firstOffsets = firstOffsets;
         this.limits = limits;
         this.placerFactory = placerFactory;
+        this.isDiskFull = isDiskFull;
         this.elections = elections;
     }
 
@@ -322,9 +328,13 @@ public final class TopicOperations {
                 : List.of(OffsetGap.createInitialGap(batch.getState().getFirstEpoch(), firstOffset));
         List<ControllerRecord> records = new ArrayList<>();
         int index = firstIndex;
-        for (List<Integer> replicas : assignments) {
+        boolean isInternal =
+                RequestException.requireTopic(batch.getImage(), topicId).isInternal();
+        for (Assignment assignment :
+                new ShardPlacer(batch.getState(), isDiskFull).placePartitions(isInternal, firstIndex, assignments)) {
+            List<Integer> replicas = assignment.replicas();
             List<BrokerIncarnation> isr = LeaderElections.listLiveIncarnations(batch.getImage(), replicas);
-            BrokerIncarnation leader = elections.selectLeader(batch, replicas, isr);
+            BrokerIncarnation leader = elections.selectLeader(batch, replicas, assignment::getShardIndex, isr);
             records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
                     new PartitionId(topicId, index++),
                     new PartitionState(
@@ -338,7 +348,11 @@ public final class TopicOperations {
                             -1,
                             -1,
                             0,
-                            gaps))));
+                            gaps,
+                            0,
+                            assignment.shardIndexes(),
+                            List.of(),
+                            List.of()))));
         }
         batch.addRecords(records);
     }

@@ -61,7 +61,7 @@ public final class LeaderBalancer {
                     && partition.isEpochStarted()
                     && detector.isHealthyFor(preferredId, settings.delayMs())
                     && !detector.hasJustHandedOver(preferredId)
-                    && !detector.isDiskFull(preferredId)
+                    && !detector.isDiskFull(preferredId, partition.getShardIndex(preferredId))
                     && moveToPreferred(batch, cursor)) {
                 receiver.recordMove(batch, cursor);
             }

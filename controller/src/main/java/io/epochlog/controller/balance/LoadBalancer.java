@@ -110,7 +110,7 @@ public final class LoadBalancer {
                 && batch.getBroker(brokerId).acceptsLeadership()
                 && detector.isHealthyFor(brokerId, settings.delayMs())
                 && !detector.hasJustHandedOver(brokerId)
-                && !detector.isDiskFull(brokerId)
+                && detector.listFullShardIndexes(brokerId).isEmpty()
                 && report.leaderCount()
                         == batch.getState()
                                 .getPartitionIndex()

@@ -2,16 +2,21 @@ package io.epochlog.controller.balance;
 
 import io.epochlog.controller.common.ControllerMetrics;
 import io.epochlog.controller.common.RequestException;
+import io.epochlog.controller.common.ShardPredicate;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.LeaderElections;
 import io.epochlog.controller.election.PartitionTransitions;
 import io.epochlog.controller.election.RollbackGuard;
+import io.epochlog.controller.placement.ShardPlacer;
+import io.epochlog.controller.placement.ShardValidation;
 import io.epochlog.controller.placement.TopicValidation;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerError;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,10 +28,11 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /**
- * Moves replicas between brokers (R12). Confined to the state thread.
+ * Moves replicas between brokers and between shards (R12). Confined to the state thread.
  *
  * <p>A request only records the target. Its replicas are then added to the assignment. Once all are in the ISR, one of them leads, and that leader
  * removes the others from the ISR (R4). Only then does the assignment shrink to the target.
+ * {@link ShardMoves} adds steps before that for the replicas that stay on their brokers.
  * Each of these steps begins an epoch, so {@link #runRound} takes only a few at a time on each broker.
  */
 public final class Reassignments {
@@ -38,7 +44,9 @@ public final class Reassignments {
 
     private final LeaderElections elections;
     private final IntPredicate isStable;
+    private final ShardPredicate isDiskFull;
     private final ControllerMetrics metrics;
+    private final ShardMoves shardMoves;
 
     /** The partitions whose next step may be due. */
     private final SequencedSet<PartitionId> candidates = new LinkedHashSet<>();
@@ -51,20 +59,49 @@ public final class Reassignments {
      * {@code isStable} accepts the brokers that have been healthy long enough to lead. Clients back off from a broker while it is
      * down, and would stall if it led just after its return.
      */
-    public Reassignments(ControllerMetrics metrics, LeaderElections elections, IntPredicate isStable) {
+    public Reassignments(
+            ControllerMetrics metrics, LeaderElections elections, IntPredicate isStable, ShardPredicate isDiskFull) {
+        this.isDiskFull = isDiskFull;
+        shardMoves = new ShardMoves(isDiskFull);
         this.isStable = isStable;
         this.metrics = metrics;
         this.elections = elections;
     }
 
+    /** Keeps the shards of the brokers that have a replica or are targets already. */
     public void reassignPartition(WriteBatch batch, PartitionId partitionId, List<Integer> targetReplicas) {
+        PartitionState partition = requireValidTarget(batch, partitionId, targetReplicas);
+        setTarget(
+                batch,
+                partitionId,
+                Assignment.createFrom(
+                        targetReplicas,
+                        brokerId -> partition.targetReplicas().contains(brokerId)
+                                ? partition.getTargetShardIndex(brokerId)
+                                : partition.getShardIndex(brokerId)));
+    }
+
+    public void reassignPartition(WriteBatch batch, PartitionId partitionId, Assignment target) {
+        PartitionState partition = requireValidTarget(batch, partitionId, target.replicas());
+        ShardValidation.checkTarget(batch.getImage(), getTopic(batch, partitionId), partition, target);
+        setTarget(batch, partitionId, target);
+    }
+
+    private static PartitionState requireValidTarget(
+            WriteBatch batch, PartitionId partitionId, List<Integer> targetReplicas) {
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
         TopicValidation.checkAssignment(batch.getState(), targetReplicas);
         TopicValidation.checkReplicationFactor(
-                targetReplicas.size(),
-                RequestException.requireTopic(batch.getImage(), partitionId.topicId())
-                        .config());
-        if (targetReplicas.equals(partition.getFinalReplicas())) {
+                targetReplicas.size(), getTopic(batch, partitionId).config());
+        return partition;
+    }
+
+    /** A replica on an offline shard never joins the ISR, so no target keeps one. */
+    private void setTarget(WriteBatch batch, PartitionId partitionId, Assignment partialTarget) {
+        PartitionState partition = batch.getPartition(partitionId);
+        Assignment target = new ShardPlacer(batch.getState(), isDiskFull)
+                .completeTarget(getTopic(batch, partitionId).isInternal(), partialTarget);
+        if (target.equals(getFinalAssignment(partition))) {
             return;
         }
         if (partition.targetReplicas().isEmpty()) {
@@ -73,8 +110,16 @@ public final class Reassignments {
         batch.putPartition(
                 partitionId,
                 PartitionTransitions.changeTarget(
-                        partition, targetReplicas, batch.getImage().getFeatureVersion()));
+                        partition, target, batch.getImage().getFeatureVersion()));
         candidates.add(partitionId);
+    }
+
+    private static Assignment getFinalAssignment(PartitionState partition) {
+        return Assignment.createFrom(partition.getFinalReplicas(), partition::getFinalShardIndex);
+    }
+
+    private static Topic getTopic(WriteBatch batch, PartitionId partitionId) {
+        return RequestException.requireTopic(batch.getImage(), partitionId.topicId());
     }
 
     /** R16: a move that began below feature version 3 lacks the count, from which a recovery derives the original replicas. */
@@ -84,7 +129,7 @@ public final class Reassignments {
             batch.putPartition(
                     partitionId,
                     PartitionTransitions.changeReassignment(
-                            partition, partition.targetReplicas(), originalReplicas.size()));
+                            partition, getFinalAssignment(partition), originalReplicas.size()));
         });
     }
 
@@ -99,6 +144,7 @@ public final class Reassignments {
         return partitionIds;
     }
 
+    /** A replica that has changed its shard stays there. */
     public void cancelReassignment(WriteBatch batch, PartitionId partitionId) {
         if (RequestException.requirePartition(batch.getImage(), partitionId)
                 .targetReplicas()
@@ -106,7 +152,9 @@ public final class Reassignments {
             throw new RequestException(
                     ControllerError.NO_REASSIGNMENT_IN_PROGRESS, "the partition is not being reassigned");
         }
-        reassignPartition(batch, partitionId, batch.getState().getOriginalReplicas(partitionId));
+        List<Integer> originalReplicas = batch.getState().getOriginalReplicas(partitionId);
+        PartitionState partition = requireValidTarget(batch, partitionId, originalReplicas);
+        setTarget(batch, partitionId, Assignment.createFrom(originalReplicas, partition::getShardIndex));
     }
 
     public void setThrottle(WriteBatch batch, long bytesPerSecond) {
@@ -127,6 +175,15 @@ public final class Reassignments {
         }
     }
 
+    /** Call after the broker has returned. */
+    public void reviewBroker(WriteBatch batch, int brokerId) {
+        batch.getState()
+                .getPartitionIndex()
+                .getLoad(brokerId)
+                .partitions()
+                .forEach(partitionId -> reviewReassignment(batch, partitionId));
+    }
+
     /** Takes the steps that are due and that the brokers have room for. */
     public void runRound(WriteBatch batch) {
         Set<PartitionId> movingIds = batch.getState().getOriginalAssignments().keySet();
@@ -137,6 +194,7 @@ public final class Reassignments {
             stepWindows.clear();
             leaderWindows.clear();
         }
+        shardMoves.beginRound(batch);
         stepWindows.values().forEach(window -> window.beginRound(batch));
         if (roundCount % ROUNDS_PER_LEADER_ROUND == 0) {
             leaderWindows.values().forEach(window -> window.beginRound(batch));
@@ -161,6 +219,11 @@ public final class Reassignments {
                 || !windows.stream().allMatch(MoveWindow::hasRoom)) {
             return false;
         }
+        if (ShardMoves.hasOfflineTarget(batch, partition)) {
+            batch.addBarrier();
+            setTarget(batch, partitionId, getFinalAssignment(partition));
+            return false;
+        }
         List<Integer> targetReplicas = partition.targetReplicas();
         List<Integer> inSyncIds = partition.isr().stream()
                 .filter(batch.getImage()::isLive)
@@ -171,9 +234,21 @@ public final class Reassignments {
             addTargetReplicas(batch, partitionId, partition);
         } else if (partition.leader() == null || !partition.isEpochStarted() || partition.hasOutdatedMember()) {
             return true;
+        } else if (ShardMoves.hasPendingMove(partition)) {
+            Integer brokerId = shardMoves.findMovableReplica(batch, getTopic(batch, partitionId), partition, inSyncIds);
+            if (brokerId == null) {
+                // No event follows when a shard gets disk space or a setting changes.
+                return !inSyncIds.containsAll(targetReplicas);
+            } else if (brokerId == partition.leader().brokerId()
+                    ? !tryMoveLeadership(batch, partitionId, brokerId)
+                    : !shardMoves.tryMoveReplica(batch, partitionId, brokerId)) {
+                return false;
+            }
         } else if (haveLeftIsr(partition)
                 && targetReplicas.stream()
-                        .allMatch(brokerId -> inSyncIds.contains(brokerId) || originalReplicas.contains(brokerId))) {
+                        .allMatch(brokerId -> inSyncIds.contains(brokerId)
+                                || (originalReplicas.contains(brokerId)
+                                        && !shardMoves.mayBeRebuilding(batch, partition, brokerId)))) {
             batch.addBarrier();
             batch.putPartition(
                     partitionId, PartitionTransitions.changeAssignment(partition, targetReplicas, List.of()));

@@ -3,6 +3,7 @@ package io.epochlog.controller.election;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.controller.common.ControllerMetrics;
 import io.epochlog.controller.common.ElectionKind;
+import io.epochlog.controller.common.ShardPredicate;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.placement.ReplicaPlacer;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,11 @@ public final class LeaderElections {
     private static final int MIN_PREFERRED_COUNT_FOR_BLOCKS = 64;
 
     private final IntPredicate isSuspect;
-    private final IntPredicate isDiskFull;
+    private final ShardPredicate isDiskFull;
     private final ControllerMetrics metrics;
 
     /** {@code isSuspect} names live brokers that may be failing, which are elected last. */
-    public LeaderElections(ControllerMetrics metrics, IntPredicate isSuspect, IntPredicate isDiskFull) {
+    public LeaderElections(ControllerMetrics metrics, IntPredicate isSuspect, ShardPredicate isDiskFull) {
         this.isDiskFull = isDiskFull;
         this.isSuspect = isSuspect;
         this.metrics = metrics;
@@ -39,8 +41,17 @@ public final class LeaderElections {
     /** R7: the live ISR members, in their recorded incarnations. R3: any live replica, before the first StartEpoch. */
     public static List<BrokerIncarnation> listCleanCandidates(MetadataImage image, PartitionState partition) {
         return partition.lastStart() == null && !partition.isIsrUnknown()
-                ? listLiveIncarnations(image, partition.replicas())
+                ? listLiveReplicas(image, partition)
                 : partition.isr().stream().filter(image::isLive).toList();
+    }
+
+    /** Returns the live brokers of the assignment, without those whose replica is on an offline shard. */
+    public static List<BrokerIncarnation> listLiveReplicas(MetadataImage image, PartitionState partition) {
+        return listLiveIncarnations(image, partition.replicas()).stream()
+                .filter(replica -> Objects.requireNonNull(image.findBroker(replica.brokerId()))
+                        .profile()
+                        .isShardOnline(partition.getShardIndex(replica.brokerId())))
+                .toList();
     }
 
     public static List<BrokerIncarnation> listLiveIncarnations(MetadataImage image, List<Integer> brokerIds) {
@@ -91,6 +102,7 @@ public final class LeaderElections {
                         selectLeader(
                                 batch,
                                 partition.replicas(),
+                                partition::getShardIndex,
                                 candidates,
                                 keepsBlock ? listBlockLeaders(batch, partitionId) : Set.of()),
                         ElectionKind.CLEAN);
@@ -144,7 +156,12 @@ public final class LeaderElections {
             electLeader(
                     batch,
                     partitionId,
-                    selectLeader(batch, partition.getFinalReplicas(), candidates, listBlockLeaders(batch, partitionId)),
+                    selectLeader(
+                            batch,
+                            partition.getFinalReplicas(),
+                            partition::getShardIndex,
+                            candidates,
+                            listBlockLeaders(batch, partitionId)),
                     ElectionKind.PLANNED);
         }
         return !candidates.isEmpty();
@@ -171,8 +188,11 @@ public final class LeaderElections {
     }
 
     public BrokerIncarnation selectLeader(
-            WriteBatch batch, List<Integer> replicas, List<BrokerIncarnation> candidates) {
-        return selectLeader(batch, replicas, candidates, Set.of());
+            WriteBatch batch,
+            List<Integer> replicas,
+            IntUnaryOperator shardIndexByBrokerId,
+            List<BrokerIncarnation> candidates) {
+        return selectLeader(batch, replicas, shardIndexByBrokerId, candidates, Set.of());
     }
 
     /**
@@ -180,9 +200,13 @@ public final class LeaderElections {
      * blockLeaderIds}, then the least elected so far.
      */
     private BrokerIncarnation selectLeader(
-            WriteBatch batch, List<Integer> replicas, List<BrokerIncarnation> candidates, Set<Integer> blockLeaderIds) {
+            WriteBatch batch,
+            List<Integer> replicas,
+            IntUnaryOperator shardIndexByBrokerId,
+            List<BrokerIncarnation> candidates,
+            Set<Integer> blockLeaderIds) {
         Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(isSuspect::test)
-                .thenComparing(isDiskFull::test)
+                .thenComparing(brokerId -> isDiskFull.testShard(brokerId, shardIndexByBrokerId.applyAsInt(brokerId)))
                 .thenComparing(brokerId -> batch.getBroker(brokerId).draining())
                 .thenComparing(brokerId -> batch.getBroker(brokerId).slow())
                 .thenComparing(brokerId -> !brokerId.equals(replicas.getFirst()))

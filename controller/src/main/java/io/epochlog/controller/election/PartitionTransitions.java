@@ -7,6 +7,7 @@ import io.epochlog.metadata.HiddenRange;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.Assignment;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,20 +95,19 @@ public final class PartitionTransitions {
     }
 
     /** The assignment stays as it is, and so does the epoch. */
-    public static PartitionState changeTarget(PartitionState state, List<Integer> targetReplicas, int featureVersion) {
+    public static PartitionState changeTarget(PartitionState state, Assignment target, int featureVersion) {
         return changeReassignment(
                 state,
-                targetReplicas,
+                target,
                 state.targetReplicas().isEmpty() && featureVersion >= FeatureVersion.V3
                         ? state.replicas().size()
                         : state.originalReplicaCount());
     }
 
-    public static PartitionState changeReassignment(
-            PartitionState state, List<Integer> targetReplicas, int originalReplicaCount) {
+    public static PartitionState changeReassignment(PartitionState state, Assignment target, int originalReplicaCount) {
         return new PartitionState(
                 state.replicas(),
-                targetReplicas,
+                target.replicas(),
                 state.leader(),
                 state.epoch(),
                 state.version() + 1,
@@ -119,9 +119,34 @@ public final class PartitionTransitions {
                 state.offsetGaps(),
                 originalReplicaCount,
                 state.shardIndexes(),
-                targetReplicas.stream()
-                        .map(brokerId -> Math.max(0, state.getCombinedShardIndex(brokerId)))
+                target.shardIndexes(),
+                state.hiddenRanges());
+    }
+
+    /**
+     * R12: gives the broker's replica its target shard, where it begins without records, and so removes it from the ISR. The new
+     * epoch ends the progress that its previous store has reported. The current epoch must have started.
+     */
+    public static PartitionState moveReplica(PartitionState state, int brokerId) {
+        return new PartitionState(
+                state.replicas(),
+                state.targetReplicas(),
+                state.leader(),
+                Math.incrementExact(state.epoch()),
+                state.version() + 1,
+                state.isr().stream()
+                        .filter(member -> member.brokerId() != brokerId)
                         .toList(),
+                state.lastStart(),
+                state.lastForcedEpoch(),
+                state.lastRecoveryEpoch(),
+                state.minLogStartOffset(),
+                state.offsetGaps(),
+                state.originalReplicaCount(),
+                state.replicas().stream()
+                        .map(id -> id == brokerId ? state.getTargetShardIndex(id) : state.getShardIndex(id))
+                        .toList(),
+                state.targetShardIndexes(),
                 state.hiddenRanges());
     }
 

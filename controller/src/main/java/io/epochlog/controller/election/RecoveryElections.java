@@ -227,6 +227,7 @@ public final class RecoveryElections {
         return elections.selectLeader(
                 batch,
                 partition.replicas(),
+                partition::getShardIndex,
                 validReports.stream()
                         .filter(report -> report.position().equals(highest))
                         .map(Report::sender)
@@ -261,8 +262,7 @@ public final class RecoveryElections {
                     "brokers " + awaitedIds
                             + " have not confirmed the metadata since all controllers restarted; start them, or run 'epochlog broker declare-lost', and retry");
         }
-        List<BrokerIncarnation> liveReplicas =
-                LeaderElections.listLiveIncarnations(batch.getImage(), partition.replicas());
+        List<BrokerIncarnation> liveReplicas = LeaderElections.listLiveReplicas(batch.getImage(), partition);
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         requireAllReportsIfIsrIsUnknown(batch.getState(), partition, validReports);
         BrokerIncarnation leader;
@@ -381,9 +381,7 @@ public final class RecoveryElections {
         return partition.isEpochStarted()
                 && partition.lastForcedEpoch() < partition.epoch()
                 && partition.isr().stream().filter(image::isLive).count() == 1
-                && LeaderElections.listLiveIncarnations(image, partition.replicas())
-                                .size()
-                        > 1;
+                && LeaderElections.listLiveReplicas(image, partition).size() > 1;
     }
 
     public ControllerReply.RecoveryStatus describeElection(WriteBatch batch, PartitionId partitionId) {

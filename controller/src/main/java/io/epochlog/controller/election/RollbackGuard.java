@@ -121,7 +121,7 @@ public final class RollbackGuard {
     }
 
     private boolean hasSentHeartbeat(BrokerState broker) {
-        return detector.findWalPosition(broker) != null;
+        return !detector.getWalPositions(broker).isEmpty();
     }
 
     /** The participants are the leader, the ISR members and, until the first epoch starts, every replica (R3). */

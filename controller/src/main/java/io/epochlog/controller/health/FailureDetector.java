@@ -7,12 +7,17 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.node.NodeRuntime;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +109,7 @@ public final class FailureDetector {
         graceEndMs = Math.max(graceEndMs, observedMs + settings.sessionTimeoutMs() / 2);
     }
 
-    public void recordHeartbeat(BrokerState broker, WalPosition walPosition, long walStallMs, boolean diskFull) {
+    public void recordHeartbeat(BrokerState broker, Map<Integer, StoreStatus> storesByShard, long walStallMs) {
         Health health = findHealth(broker);
         if (health == null) {
             return;
@@ -116,14 +121,19 @@ public final class FailureDetector {
         health.lastHeardMs = observedMs;
         health.ended = false;
         health.walStallMs = walStallMs;
-        health.diskFull = diskFull;
+
         if (isStalling(health)) {
             // The next write must have time to stall too before the disk counts as healthy.
             health.healthySinceMs = observedMs + settings.walStallTimeoutMs() / 2;
         }
-        if (health.walPosition == null || walPosition.compareTo(health.walPosition) > 0) {
-            health.walPosition = walPosition;
-        }
+        health.fullShards.clear();
+        storesByShard.forEach((shardIndex, store) -> {
+            if (broker.profile().isShardOnline(shardIndex)) {
+                health.fullShards.set(shardIndex, store.diskFull());
+                health.walPositions.merge(
+                        shardIndex, store.walPosition(), BinaryOperator.maxBy(WalPosition::compareTo));
+            }
+        });
     }
 
     /** A closed connection alone proves nothing; a refused reconnect shows that the process is out of service. */
@@ -216,9 +226,14 @@ public final class FailureDetector {
     }
 
     /** A broker with a full disk stays live, because it serves reads and applies retention. */
-    public boolean isDiskFull(int brokerId) {
+    public boolean isDiskFull(int brokerId, int shardIndex) {
         Health health = healthByBroker.get(brokerId);
-        return health != null && health.diskFull;
+        return health != null && shardIndex >= 0 && health.fullShards.get(shardIndex);
+    }
+
+    public List<Integer> listFullShardIndexes(int brokerId) {
+        Health health = healthByBroker.get(brokerId);
+        return health == null ? List.of() : health.fullShards.stream().boxed().toList();
     }
 
     public boolean isHealthyFor(int brokerId, long durationMs) {
@@ -248,10 +263,10 @@ public final class FailureDetector {
         return health != null && health.lastHeardMs > timeMs;
     }
 
-    /** Returns the highest position in the heartbeats of the broker's incarnation, or null. */
-    public @Nullable WalPosition findWalPosition(BrokerState broker) {
+    /** Returns each shard's highest position in the heartbeats of the broker's incarnation. */
+    public Map<Integer, WalPosition> getWalPositions(BrokerState broker) {
         Health health = findHealth(broker);
-        return health == null ? null : health.walPosition;
+        return health == null ? Map.of() : health.walPositions;
     }
 
     private boolean isFailing(Health health) {
@@ -304,14 +319,15 @@ public final class FailureDetector {
     /** What is known of one incarnation. Times are on the observed clock. */
     private static final class Health {
         private final long incarnation;
+        private final Map<Integer, WalPosition> walPositions = new TreeMap<>();
+        private final BitSet fullShards = new BitSet();
         private long lastHeardMs;
         private long healthySinceMs;
         private long lastProbeMs = NEVER_MS;
         private long lastHandOverMs = NEVER_MS;
         private long heartbeatCount;
         private long walStallMs;
-        private @Nullable WalPosition walPosition;
-        private boolean diskFull;
+
         private boolean probing;
         private boolean ended;
         private boolean stopping;

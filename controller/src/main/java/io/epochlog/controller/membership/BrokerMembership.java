@@ -11,12 +11,14 @@ import io.epochlog.controller.election.LeaderElections;
 import io.epochlog.controller.election.RollbackGuard;
 import io.epochlog.controller.health.ExitEvidence;
 import io.epochlog.controller.health.FailureDetector;
+import io.epochlog.controller.placement.ShardValidation;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.state.BrokerEvidence;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.IncarnationRange;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataRecord;
@@ -26,6 +28,9 @@ import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,21 +61,28 @@ public final class BrokerMembership {
     public void registerBroker(WriteBatch batch, int brokerId, BrokerMessage.Register message) {
         RollbackGuard.invalidateIfUnconfirmed(batch, elections, brokerId);
         ControllerState state = batch.getState();
-        DiskReport report = message.report();
+        BrokerProfile profile = ShardValidation.getRecordedProfile(batch.getImage(), message.profile());
+        SortedMap<Integer, DiskReport> reports = message.getReportsByShard().headMap(profile.shardCount());
         BrokerState previous = batch.getImage().findBroker(brokerId);
         BrokerEvidence evidence = state.findEvidence(brokerId);
         if (previous != null) {
-            recordWalPosition(batch, previous);
+            recordWalPositions(batch, previous);
         }
-        WalPosition knownPosition = state.getWalPosition(brokerId);
+
         // R16: a broker that the recovered image lacks also gets an incarnation of the current generation.
         // After a rollback, its disk can have a later one than the metadata.
         long lastIncarnation = Math.max(
                 Math.max(
-                        state.getLastIncarnation(brokerId), report.walPosition().incarnation()),
+                        state.getLastIncarnation(brokerId),
+                        reports.values().stream()
+                                .mapToLong(report -> report.walPosition().incarnation())
+                                .max()
+                                .orElseThrow()),
                 Generations.getRecoveredIncarnation(batch.getImage().getGeneration()));
         BrokerIncarnation identity = new BrokerIncarnation(brokerId, lastIncarnation + 1);
-        BrokerEvidence.Losses losses = Credibility.assessLosses(state, identity, knownPosition, report);
+        SortedMap<Integer, BrokerEvidence.Store> stores =
+                Credibility.assessStores(state, identity, profile.shardCount(), reports);
+        BrokerEvidence.Store firstStore = stores.firstEntry().getValue();
         IncarnationRange endedRange = exits.assessRegistration(state, identity, message);
         long movedIncarnation = ExitEvidence.findMovedIncarnation(state, identity, message, endedRange);
         boolean decommissioning = evidence != null && evidence.decommissioning();
@@ -85,36 +97,52 @@ public final class BrokerMembership {
                                 identity.incarnation(),
                                 message.processId(),
                                 message.sequence(),
-                                report.directoryId(),
-                                Credibility.findFirstProvenIncarnation(evidence, identity, report),
+                                firstStore.directoryId(),
+                                firstStore.firstProvenIncarnation(),
                                 message.hostId()),
-                        losses,
+                        firstStore.losses(),
                         false,
                         decommissioning,
                         null,
-                        movedIncarnation)));
+                        movedIncarnation,
+                        new TreeMap<>(stores.tailMap(1)))));
         AbandonedDisks.recordAcceptance(batch, brokerId);
         exits.recordRange(batch, brokerId, endedRange);
-        batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition()));
-        batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, message.profile(), true, draining)));
+        reports.forEach((shardIndex, report) -> {
+            if (evidence != null
+                    && evidence.findStore(shardIndex) != null
+                    && Objects.requireNonNull(stores.get(shardIndex)).losses().diskIncarnation()
+                            == identity.incarnation()) {
+                logLostStore(batch, identity, shardIndex, report);
+            }
+            batch.addRecord(new ControllerRecord.PutWalPosition(brokerId, report.walPosition(), shardIndex));
+        });
+        batch.changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, profile, true, draining)));
         elections.reconcileBroker(batch, brokerId);
 
-        boolean diskLost = evidence != null && losses.diskIncarnation() == identity.incarnation();
+        if (profile.shardCount() > 1) {
+            reassignments.reviewBroker(batch, brokerId);
+        }
+        batch.addCommitCallback(() -> LOG.info(
+                "Registered broker {} with {} and damagedPartitionCount={}",
+                identity,
+                profile,
+                reports.values().stream()
+                        .mapToInt(report -> report.damagedPartitions().size())
+                        .sum()));
+    }
+
+    private void logLostStore(WriteBatch batch, BrokerIncarnation identity, int shardIndex, DiskReport report) {
+        WalPosition knownPosition = batch.getState().getWalPosition(identity.brokerId(), shardIndex);
         batch.addCommitCallback(() -> {
-            LOG.info(
-                    "Registered broker {} with {} and damagedPartitionCount={}",
+            metrics.diskLosses.increment();
+            LOG.warn(
+                    "The disk of broker {} is empty, damaged or old: shardIndex={} has directoryId={} at {}, expected {} or later",
                     identity,
-                    message.profile(),
-                    report.damagedPartitions().size());
-            if (diskLost) {
-                metrics.diskLosses.increment();
-                LOG.warn(
-                        "The disk of broker {} is empty, damaged or old: directoryId={} at {}, expected {} or later",
-                        identity,
-                        report.directoryId(),
-                        report.walPosition(),
-                        knownPosition);
-            }
+                    shardIndex,
+                    report.directoryId(),
+                    report.walPosition(),
+                    knownPosition);
         });
     }
 
@@ -138,7 +166,7 @@ public final class BrokerMembership {
                     .getLoad(brokerId)
                     .partitions()
                     .size();
-            recordWalPosition(batch, broker);
+            recordWalPositions(batch, broker);
             exits.replicateEvidence(batch, brokerId);
             batch.changeImage(new MetadataRecord.PutBroker(broker.withLive(!broker.live())));
             BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
@@ -159,11 +187,7 @@ public final class BrokerMembership {
         for (int brokerId : changedIds) {
             elections.reconcileBroker(batch, brokerId);
             if (batch.getBroker(brokerId).live()) {
-                batch.getState()
-                        .getPartitionIndex()
-                        .getLoad(brokerId)
-                        .partitions()
-                        .forEach(partitionId -> reassignments.reviewReassignment(batch, partitionId));
+                reassignments.reviewBroker(batch, brokerId);
             }
         }
         return replicaCount >= replicaLimit;
@@ -175,7 +199,7 @@ public final class BrokerMembership {
             int brokerId = broker.identity().brokerId();
             exits.replicateEvidence(batch, brokerId);
             BrokerEvidence evidence = batch.getState().getEvidence(brokerId);
-            recordWalPosition(batch, broker);
+            recordWalPositions(batch, broker);
             if (evidence.decommissioning()
                     && !broker.live()
                     && !WriteFencing.isAwaitingBroker(batch.getState(), brokerId)
@@ -223,10 +247,9 @@ public final class BrokerMembership {
                 brokerId, batch.getState().getEvidence(brokerId).withDecommissioning(decommissioning)));
     }
 
-    private void recordWalPosition(WriteBatch batch, BrokerState broker) {
-        WalPosition position = detector.findWalPosition(broker);
-        if (position != null) {
-            Credibility.recordWalPosition(batch, broker.identity().brokerId(), position);
-        }
+    private void recordWalPositions(WriteBatch batch, BrokerState broker) {
+        detector.getWalPositions(broker)
+                .forEach((shardIndex, position) ->
+                        Credibility.recordWalPosition(batch, broker.identity().brokerId(), shardIndex, position));
     }
 }

@@ -133,6 +133,16 @@ public final class ProposalHandler {
                 && batch.getState().isAwaitingBarrier(partitionId);
     }
 
+    /** R16: a store holds no committed record for the ISR while a recovery could assign the replica to its previous store. */
+    private static boolean isJoinPremature(
+            WriteBatch batch, PartitionId partitionId, PartitionState partition, List<BrokerIncarnation> isr) {
+        return !partition.targetReplicas().isEmpty()
+                && batch.getState().isAwaitingBarrier(partitionId)
+                && isr.stream()
+                        .anyMatch(member -> partition.findIsrMember(member.brokerId()) == null
+                                && batch.getBroker(member.brokerId()).profile().shardCount() > 1);
+    }
+
     /**
      * A leader with a full disk is replaced only if two other members have space. With fewer, writes are refused under
      * any leader, and a new epoch might not commit, which would stop reads and retention too.
@@ -146,7 +156,10 @@ public final class ProposalHandler {
         List<Integer> writableBrokerIds =
                 LeaderElections.listCleanCandidates(batch.getImage(), batch.getPartition(partitionId)).stream()
                         .map(BrokerIncarnation::brokerId)
-                        .filter(brokerId -> brokerId != leader.brokerId() && !detector.isDiskFull(brokerId))
+                        .filter(brokerId -> brokerId != leader.brokerId()
+                                && !detector.isDiskFull(
+                                        brokerId,
+                                        batch.getPartition(partitionId).getShardIndex(brokerId)))
                         .toList();
         return writableBrokerIds.size() >= 2
                 && elections.moveLeadership(batch, partitionId, writableBrokerIds::contains);
@@ -178,7 +191,8 @@ public final class ProposalHandler {
                 && isWellFormedIsr(proposal.isr(), leader)
                 && proposal.isr().stream()
                         .allMatch(member -> partition.isr().contains(member)
-                                || (image.isLive(member) && partition.replicas().contains(member.brokerId())));
+                                || LeaderElections.listLiveReplicas(image, partition)
+                                        .contains(member));
     }
 
     /** R4: the ISR holds the leader and at least one other broker, each once. */
@@ -195,6 +209,10 @@ public final class ProposalHandler {
             List<BrokerIncarnation> isr,
             @Nullable LineageEntry start) {
         PartitionState partition = batch.getPartition(partitionId);
+        if (valid && isJoinPremature(batch, partitionId, partition, isr)) {
+            // The sender repeats its proposal.
+            return;
+        }
         if (!valid) {
             metrics.rejectedProposals.increment();
             batch.putPartition(partitionId, PartitionTransitions.rejectProposal(partition));
@@ -203,7 +221,11 @@ public final class ProposalHandler {
         for (BrokerIncarnation member : isr) {
             if (!partition.isr().contains(member)) {
                 // A joining member has its incarnation on disk, so a copy of the disk from before it is old (R8).
-                Credibility.recordWalPosition(batch, member.brokerId(), new WalPosition(member.incarnation(), 0));
+                Credibility.recordWalPosition(
+                        batch,
+                        member.brokerId(),
+                        partition.getShardIndex(member.brokerId()),
+                        new WalPosition(member.incarnation(), 0));
             }
         }
         batch.putPartition(

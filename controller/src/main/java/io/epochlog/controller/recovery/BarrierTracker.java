@@ -114,6 +114,7 @@ public final class BarrierTracker {
                     ControllerRequest.DeclareLost _,
                     ControllerRequest.ForceElection _,
                     ControllerRequest.Reassign _,
+                    ControllerRequest.ReassignShards _,
                     ControllerRequest.CancelReassignment _,
                     ControllerRequest.Decommission _,
                     ControllerRequest.CancelDecommission _,

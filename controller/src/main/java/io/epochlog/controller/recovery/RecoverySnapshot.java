@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** R16: turns a broker's image into the first state of a generation, in which no broker is live and no partition has a leader. */
 public final class RecoverySnapshot {
@@ -81,13 +83,22 @@ public final class RecoverySnapshot {
         int brokerId = broker.identity().brokerId();
         BrokerIncarnation identity = convertMember(broker.identity());
         changeImage(new MetadataRecord.PutBroker(new BrokerState(identity, broker.profile(), false, false)));
+        BrokerEvidence.Store store = new BrokerEvidence.Store(
+                BrokerEvidence.Store.UNKNOWN_DIRECTORY_ID,
+                identity.incarnation(),
+                new BrokerEvidence.Losses(0, Map.of()));
+        Map<Integer, BrokerEvidence.Store> furtherStores = new TreeMap<>();
+        IntStream.range(1, broker.profile().shardCount()).forEach(shardIndex -> furtherStores.put(shardIndex, store));
         records.add(new ControllerRecord.PutEvidence(
                 brokerId,
                 new BrokerEvidence(
-                        new BrokerEvidence.Registration(identity.incarnation(), UNKNOWN_ID, 0, UNKNOWN_ID),
-                        new BrokerEvidence.Losses(0, Map.of()),
+                        new BrokerEvidence.Registration(identity.incarnation(), UNKNOWN_ID, 0, store.directoryId()),
+                        store.losses(),
                         lostBrokerIds.contains(brokerId),
-                        false)));
+                        false,
+                        null,
+                        0,
+                        furtherStores)));
     }
 
     /** Target replicas may have been added after this image, and may hold committed records. */

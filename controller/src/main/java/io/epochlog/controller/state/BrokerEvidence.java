@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * numbers never repeat.
  *
  * @param registration the latest registration
- * @param losses the evidence for R8
+ * @param losses those of shard 0
  * @param declaredLost whether an operator declared the latest incarnation lost
  * @param endedIncarnations incarnations that are proven or declared to acknowledge no more writes
  * @param movedIncarnation the latest incarnation that began on another host than a predecessor that may still run, or 0
+ * @param furtherStores by shard index above 0. Use {@link #findStore}, which also covers shard 0
  */
 public record BrokerEvidence(
         Registration registration,
@@ -24,37 +25,61 @@ public record BrokerEvidence(
         boolean declaredLost,
         boolean decommissioning,
         @Since(4) @Nullable IncarnationRange endedIncarnations,
-        @Since(4) long movedIncarnation) {
+        @Since(4) long movedIncarnation,
+        @Since(4) Map<Integer, Store> furtherStores) {
     public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
-        this(registration, losses, declaredLost, decommissioning, null, 0);
+        this(registration, losses, declaredLost, decommissioning, null, 0, Map.of());
     }
 
     public BrokerEvidence withEndedIncarnations(IncarnationRange value) {
-        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, value, movedIncarnation);
+        return new BrokerEvidence(
+                registration, losses, declaredLost, decommissioning, value, movedIncarnation, furtherStores);
     }
 
     public BrokerEvidence withMovedIncarnation(long value) {
-        return new BrokerEvidence(registration, losses, declaredLost, decommissioning, endedIncarnations, value);
+        return new BrokerEvidence(
+                registration, losses, declaredLost, decommissioning, endedIncarnations, value, furtherStores);
     }
 
     public BrokerEvidence withDeclaredLost(boolean value) {
-        return new BrokerEvidence(registration, losses, value, decommissioning, endedIncarnations, movedIncarnation);
+        return new BrokerEvidence(
+                registration, losses, value, decommissioning, endedIncarnations, movedIncarnation, furtherStores);
     }
 
     public BrokerEvidence withDecommissioning(boolean value) {
-        return new BrokerEvidence(registration, losses, declaredLost, value, endedIncarnations, movedIncarnation);
+        return new BrokerEvidence(
+                registration, losses, declaredLost, value, endedIncarnations, movedIncarnation, furtherStores);
+    }
+
+    /** Returns null if the latest registration has no such shard, or if its store has never reported. */
+    public @Nullable Store findStore(int shardIndex) {
+        return shardIndex == 0
+                ? new Store(registration.directoryId(), registration.firstProvenIncarnation(), losses)
+                : furtherStores.get(shardIndex);
     }
 
     /**
-     * R8: returns whether every restart after {@code incarnation} was proven. The disk then holds all that this incarnation
-     * synced, apart from the {@link #losses}, and no process but the latest runs on it.
+     * R8: the evidence about the store of one shard. Each store can be emptied, restored or replaced by itself, so none is
+     * evidence for another.
+     *
+     * @param directoryId {@link #UNKNOWN_DIRECTORY_ID} until the store's first report after a recovery
+     * @param firstProvenIncarnation the latest incarnation that began without this store's proof
      */
-    public boolean isProvenSince(long incarnation) {
-        return incarnation >= registration.firstProvenIncarnation();
+    public record Store(UUID directoryId, long firstProvenIncarnation, Losses losses) {
+        public static final UUID UNKNOWN_DIRECTORY_ID = new UUID(0, 0);
+
+        /**
+         * Returns whether every restart after {@code incarnation} was proven. The store then holds all that this incarnation
+         * synced, apart from the {@link #losses}, and no process but the latest runs on it.
+         */
+        public boolean isProvenSince(long incarnation) {
+            return incarnation >= firstProvenIncarnation;
+        }
     }
 
     /**
-     * {@code processId} and {@code sequence} identify the message that created {@code incarnation}.
+     * {@code processId} and {@code sequence} identify the message that created {@code incarnation}. {@code directoryId} and
+     * {@code firstProvenIncarnation} are those of shard 0's {@link Store}.
      *
      * @param firstProvenIncarnation the latest incarnation that began without proof. 0, as below feature version 4, stands for {@code incarnation}
      * @param hostId null if it is unknown

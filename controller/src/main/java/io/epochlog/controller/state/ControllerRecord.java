@@ -21,7 +21,8 @@ public sealed interface ControllerRecord {
     record PutEvidence(int brokerId, BrokerEvidence evidence) implements ControllerRecord {}
 
     @WireTag(3)
-    record PutWalPosition(int brokerId, WalPosition position) implements ControllerRecord {}
+    record PutWalPosition(
+            int brokerId, WalPosition position, @Since(4) int shardIndex) implements ControllerRecord {}
 
     @WireTag(4)
     record SetNextProducerId(long producerId) implements ControllerRecord {}

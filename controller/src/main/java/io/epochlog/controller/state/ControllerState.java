@@ -36,12 +36,13 @@ public final class ControllerState {
     private MetadataImage image = MetadataImage.EMPTY;
     private PartitionIndex partitionIndex = PartitionIndex.EMPTY;
     private PSortedMap<Integer, BrokerEvidence> evidence = TreePMap.empty();
-    private PSortedMap<Integer, WalPosition> walPositions = TreePMap.empty();
+    /** By broker ID and shard index. */
+    private PSortedMap<Integer, PSortedMap<Integer, WalPosition>> walPositions = TreePMap.empty();
     /** By topic ID and partition index. */
     private PSortedMap<UUID, PersistentByteArrays> lineages = TreePMap.empty();
 
     private PSortedMap<PartitionId, List<Integer>> originalReplicas = TreePMap.empty();
-    /** The barrier that each partition's creation, forced election or reassignment target waits for (R16). */
+    /** The barrier that each partition's creation, forced election, reassignment target or move between shards waits for (R16). */
     private PSortedMap<PartitionId, Long> awaitedBarriers = TreePMap.empty();
 
     private RecentChanges recentChanges = RecentChanges.EMPTY;
@@ -87,7 +88,8 @@ public final class ControllerState {
         List<ControllerRecord> records = new ArrayList<>();
         image.toRecords().forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
         evidence.forEach((brokerId, value) -> records.add(new ControllerRecord.PutEvidence(brokerId, value)));
-        walPositions.forEach((brokerId, value) -> records.add(new ControllerRecord.PutWalPosition(brokerId, value)));
+        walPositions.forEach((brokerId, positions) -> positions.forEach(
+                (shardIndex, value) -> records.add(new ControllerRecord.PutWalPosition(brokerId, value, shardIndex))));
         lineages.forEach((topicId, topicLineages) -> {
             for (int index = 0; index < topicLineages.getLength(); index++) {
                 byte[] bytes = topicLineages.getElement(index);
@@ -143,8 +145,12 @@ public final class ControllerState {
         return found == null ? 0 : found.registration().incarnation();
     }
 
-    public WalPosition getWalPosition(int brokerId) {
-        return walPositions.getOrDefault(brokerId, NO_WAL_POSITION);
+    public WalPosition getWalPosition(int brokerId, int shardIndex) {
+        return getWalPositions(brokerId).getOrDefault(shardIndex, NO_WAL_POSITION);
+    }
+
+    private PSortedMap<Integer, WalPosition> getWalPositions(int brokerId) {
+        return walPositions.getOrDefault(brokerId, TreePMap.empty());
     }
 
     public EpochLineage getLineage(PartitionId partitionId) {
@@ -197,7 +203,7 @@ public final class ControllerState {
         return haltReason;
     }
 
-    /** R16: returns whether a recovery could still undo the partition's creation, forced election or target. */
+    /** R16: returns whether a recovery could still undo the partition's creation, forced election, target or move between shards. */
     public boolean isAwaitingBarrier(PartitionId partitionId) {
         return awaitedBarriers.containsKey(partitionId);
     }
@@ -219,8 +225,9 @@ public final class ControllerState {
             }
             case ControllerRecord.PutEvidence(int brokerId, BrokerEvidence value) ->
                 evidence = evidence.plus(brokerId, value);
-            case ControllerRecord.PutWalPosition(int brokerId, WalPosition position) ->
-                walPositions = walPositions.plus(brokerId, position);
+            case ControllerRecord.PutWalPosition(int brokerId, WalPosition position, int shardIndex) ->
+                walPositions =
+                        walPositions.plus(brokerId, getWalPositions(brokerId).plus(shardIndex, position));
             case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
             case ControllerRecord.SetRetentionTime(long timeMs) -> retentionTimeMs = timeMs;
             case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
@@ -267,7 +274,9 @@ public final class ControllerState {
             if (!image.getHistory().isStable()
                     && (before == null
                             || before.lastForcedEpoch() != after.lastForcedEpoch()
-                            || !before.targetReplicas().equals(after.targetReplicas()))) {
+                            || !before.targetReplicas().equals(after.targetReplicas())
+                            || !before.targetShardIndexes().equals(after.targetShardIndexes())
+                            || hasMovedReplica(before, after))) {
                 awaitedBarriers =
                         awaitedBarriers.plus(partitionId, image.getHistory().lastBarrier());
             }
@@ -294,16 +303,28 @@ public final class ControllerState {
         }
     }
 
+    private static boolean hasMovedReplica(PartitionState before, PartitionState after) {
+        return !before.shardIndexes().equals(after.shardIndexes())
+                && after.replicas().stream().anyMatch(brokerId -> hasChangedShard(before, after, brokerId));
+    }
+
+    private static boolean hasChangedShard(PartitionState before, PartitionState after, int brokerId) {
+        int previousIndex = before.getShardIndex(brokerId);
+        return previousIndex >= 0 && previousIndex != after.getShardIndex(brokerId);
+    }
+
     /** The active controller replays each record before it appends it, so a violation never reaches the log. */
     private static void checkTransition(
             PartitionId partitionId, @Nullable PartitionState before, PartitionState after) {
         boolean valid = after.isr().size() >= 2;
         for (BrokerIncarnation member : after.isr()) {
-            valid &= after.replicas().contains(member.brokerId());
+            valid &= after.replicas().contains(member.brokerId())
+                    && (before == null || !hasChangedShard(before, after, member.brokerId()));
         }
         if (before != null) {
             boolean sameAssignment = Objects.equals(before.leader(), after.leader())
-                    && before.replicas().equals(after.replicas());
+                    && before.replicas().equals(after.replicas())
+                    && before.shardIndexes().equals(after.shardIndexes());
             valid &= after.version() > before.version() && after.epoch() >= before.epoch() + (sameAssignment ? 0 : 1);
         }
         Invariants.checkState(

@@ -19,16 +19,18 @@ import org.pcollections.TreePSet;
  * Indexes derived from the image, so that no event needs a scan of all partitions. Immutable.
  *
  * @param pendingCounts the target replicas that reassignments have not added to an assignment yet, by broker ID
+ * @param shardLoads by broker ID and shard index above 0, as they will be after the reassignments in progress
  * @param leaderless the partitions without a leader
  * @param unbalanced the partitions whose preferred replica is in the ISR but does not lead
  */
 public record PartitionIndex(
         PSortedMap<Integer, BrokerLoad> loads,
         PSortedMap<Integer, Integer> pendingCounts,
+        PSortedMap<Integer, PSortedMap<Integer, ShardLoad>> shardLoads,
         PSortedSet<PartitionId> leaderless,
         PSortedSet<PartitionId> unbalanced) {
-    static final PartitionIndex EMPTY =
-            new PartitionIndex(TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), TreePSet.empty());
+    static final PartitionIndex EMPTY = new PartitionIndex(
+            TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), TreePSet.empty());
     private static final BrokerLoad NO_LOAD = new BrokerLoad(List.of(), 0);
 
     public BrokerLoad getLoad(int brokerId) {
@@ -38,6 +40,18 @@ public record PartitionIndex(
     /** Returns the number of replicas that the broker has, or that reassignments are about to add to it. */
     public int getReplicaCount(int brokerId) {
         return getLoad(brokerId).partitions().size() + pendingCounts.getOrDefault(brokerId, 0);
+    }
+
+    /** Counts like {@link #getReplicaCount}. A replica that is about to change its shard counts for the target. */
+    public ShardLoad getShardLoad(int brokerId, int shardIndex) {
+        Map<Integer, ShardLoad> furtherLoads = shardLoads.getOrDefault(brokerId, TreePMap.empty());
+        if (shardIndex > 0) {
+            return furtherLoads.getOrDefault(shardIndex, ShardLoad.NONE);
+        }
+        ShardLoad furtherLoad = furtherLoads.values().stream().reduce(ShardLoad.NONE, ShardLoad::addLoad);
+        return new ShardLoad(
+                getReplicaCount(brokerId) - furtherLoad.replicaCount(),
+                getLoad(brokerId).preferredCount() - furtherLoad.preferredCount());
     }
 
     private static boolean isUnbalanced(PartitionState state) {
@@ -51,17 +65,28 @@ public record PartitionIndex(
     /** A broker's assigned replicas in ascending order, and how many of them are the preferred leader. */
     public record BrokerLoad(List<PartitionId> partitions, int preferredCount) {}
 
+    /** The replicas on a shard, and how many of them are the preferred leader. */
+    public record ShardLoad(int replicaCount, int preferredCount) {
+        public static final ShardLoad NONE = new ShardLoad(0, 0);
+
+        ShardLoad addLoad(ShardLoad other) {
+            return new ShardLoad(replicaCount + other.replicaCount, preferredCount + other.preferredCount);
+        }
+    }
+
     /** Collects the changes of many records, so that each broker's list is copied once for all of them. */
     static final class Update {
         private final PartitionIndex source;
         private final Map<Integer, LoadChange> changesByBroker = new HashMap<>();
         private PSortedMap<Integer, Integer> pendingCounts;
+        private PSortedMap<Integer, PSortedMap<Integer, ShardLoad>> shardLoads;
         private PSortedSet<PartitionId> leaderless;
         private PSortedSet<PartitionId> unbalanced;
 
         Update(PartitionIndex source) {
             this.source = source;
             pendingCounts = source.pendingCounts;
+            shardLoads = source.shardLoads;
             leaderless = source.leaderless;
             unbalanced = source.unbalanced;
         }
@@ -76,6 +101,10 @@ public record PartitionIndex(
             }
             countPendingReplicas(before, -1);
             countPendingReplicas(after, 1);
+            if (before == null || after == null || !haveSamePlacement(before, after)) {
+                countShardLoads(before, -1);
+                countShardLoads(after, 1);
+            }
             leaderless = after != null && after.leader() == null
                     ? leaderless.plus(partitionId)
                     : leaderless.minus(partitionId);
@@ -88,7 +117,37 @@ public record PartitionIndex(
             for (Map.Entry<Integer, LoadChange> entry : changesByBroker.entrySet()) {
                 loads = loads.plus(entry.getKey(), entry.getValue().applyTo(source.getLoad(entry.getKey())));
             }
-            return new PartitionIndex(loads, pendingCounts, leaderless, unbalanced);
+            return new PartitionIndex(loads, pendingCounts, shardLoads, leaderless, unbalanced);
+        }
+
+        private static boolean haveSamePlacement(PartitionState before, PartitionState after) {
+            return before.shardIndexes().equals(after.shardIndexes())
+                    && before.targetShardIndexes().equals(after.targetShardIndexes())
+                    && before.replicas().equals(after.replicas())
+                    && before.targetReplicas().equals(after.targetReplicas());
+        }
+
+        private void countShardLoads(@Nullable PartitionState state, int delta) {
+            if (state == null
+                    || (state.shardIndexes().isEmpty()
+                            && state.targetShardIndexes().isEmpty())) {
+                return;
+            }
+            for (int brokerId : state.getCombinedReplicas()) {
+                int targetIndex = state.getTargetShardIndex(brokerId);
+                int shardIndex = targetIndex >= 0 ? targetIndex : state.getShardIndex(brokerId);
+                if (shardIndex > 0) {
+                    PSortedMap<Integer, ShardLoad> loads = shardLoads.getOrDefault(brokerId, TreePMap.empty());
+                    ShardLoad change =
+                            new ShardLoad(delta, brokerId == state.replicas().getFirst() ? delta : 0);
+                    shardLoads = shardLoads.plus(
+                            brokerId,
+                            loads.plus(
+                                    shardIndex,
+                                    loads.getOrDefault(shardIndex, ShardLoad.NONE)
+                                            .addLoad(change)));
+                }
+            }
         }
 
         private void countPendingReplicas(@Nullable PartitionState state, int delta) {

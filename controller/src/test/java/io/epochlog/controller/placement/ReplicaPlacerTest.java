@@ -163,7 +163,8 @@ public class ReplicaPlacerTest {
         TopicOperations topics = new TopicOperations(
                 ControllerSettings.DEFAULTS.limits(),
                 state -> new ReplicaPlacer(state, 16, random),
-                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, _ -> false),
+                (_, _) -> false,
+                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, (_, _) -> false),
                 new FirstOffsets(() -> 0));
         for (int index = 0; index < topicCount; index++) {
             topics.createTopic(

@@ -38,7 +38,7 @@ public sealed interface ControllerReply {
     @Since(2)
     record PrunedLineage(int pinnedEpoch) implements ControllerReply {}
 
-    /** {@code recoveries} lists the leaderless partitions, up to 1,000 of {@code recoveryCount}. */
+    /** {@code recoveries} lists the leaderless partitions, up to 1,000 of {@code recoveryCount}. {@code diskFullBrokerIds} have a full shard. */
     @WireTag(6)
     record ControllerStatus(
             int activeControllerId,
@@ -50,7 +50,8 @@ public sealed interface ControllerReply {
             List<RecoveryStatus> recoveries,
             @Since(4) boolean balancingLoad,
             @Since(4) List<Integer> declaredLostBrokerIds,
-            @Since(4) List<Integer> movedBrokerIds)
+            @Since(4) List<Integer> movedBrokerIds,
+            @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker)
             implements ControllerReply {}
 
     /**

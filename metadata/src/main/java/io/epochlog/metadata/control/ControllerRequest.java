@@ -105,6 +105,13 @@ public sealed interface ControllerRequest {
     @WireTag(11)
     record Reassign(PartitionId partitionId, List<Integer> targetReplicas) implements ControllerRequest {}
 
+    /** Like a {@link Reassign} for each partition, with the shard of each replica. Either all start or none. */
+    @WireTag(720)
+    @Since(4)
+    record ReassignShards(Map<PartitionId, Assignment> targetsByPartition) implements ControllerRequest {
+        public static final int MAX_PARTITION_COUNT = 500;
+    }
+
     /** Starts a reassignment back to the replicas that the partition had before the one in progress. */
     @WireTag(12)
     record CancelReassignment(PartitionId partitionId) implements ControllerRequest {}
