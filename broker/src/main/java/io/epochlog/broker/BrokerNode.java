@@ -1,6 +1,7 @@
 package io.epochlog.broker;
 
 import io.epochlog.controller.client.ControllerClient;
+import io.epochlog.kafka.KafkaApi;
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.metadata.BrokerIncarnation;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -182,8 +185,12 @@ public final class BrokerNode {
         controller.setDecoderListener(observedLineages::applyUpdate);
         IncarnationCycle cycle = new IncarnationCycle(shards, controller, observedLineages);
 
+        SortedMap<Integer, KafkaApi> kafkaApis = new TreeMap<>();
+        listShardIndexes()
+                .forEach(index -> kafkaApis.put(index, shards.getShard(index).getKafkaApi()));
         shards.runOnShards(
                 shard -> {
+                    shard.getKafkaApi().linkShards(kafkaApis);
                     shard.startMonitors(
                             shard.getRuntime().shardIndex() == 0
                                     ? cycle::registerAgain

@@ -11,7 +11,6 @@ import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.WalLogStore;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.RepairPeers;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One store with its replicas and client sessions. Confined to its own state thread, except where noted. */
@@ -23,7 +22,7 @@ final class BrokerShard {
     private final ControllerChannel controller;
     private final WalLogStore store;
     private final ReplicaManager replicas;
-    private final @Nullable KafkaApi kafkaApi;
+    private final KafkaApi kafkaApi;
     private volatile Status status;
 
     /** {@code firstShard} is null for shard 0, which has the coordinators. */
@@ -47,7 +46,7 @@ final class BrokerShard {
             kafkaApi = new KafkaApi(
                     runtime, settings.kafkaApi(), controller, replicas, store, groups, groups.getTransactionService());
         } else {
-            kafkaApi = null;
+            kafkaApi = new KafkaApi(runtime, settings.kafkaApi(), controller, replicas, store, firstShard.kafkaApi);
             runtime.loop()
                     .repeatEveryMs(
                             settings.controllerClient().heartbeatIntervalMs() / 2, () -> status = measureStatus());
@@ -87,11 +86,11 @@ final class BrokerShard {
     }
 
     KafkaApi getKafkaApi() {
-        return Objects.requireNonNull(kafkaApi);
+        return kafkaApi;
     }
 
     int closeSessions(int maxCount) {
-        return kafkaApi == null ? 0 : kafkaApi.closeSessions(maxCount);
+        return kafkaApi.closeSessions(maxCount);
     }
 
     private Status measureStatus() {

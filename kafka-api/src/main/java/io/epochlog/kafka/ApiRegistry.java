@@ -105,6 +105,11 @@ final class ApiRegistry implements Session.FrameDecoder {
     }
 
     @Override
+    public boolean isServed(ByteBuffer frame) {
+        return frame.remaining() >= Short.BYTES && apisByKey.containsKey(frame.getShort(frame.position()));
+    }
+
+    @Override
     public Exchange decodeFrame(Session session, ByteBuffer frame) {
         int frameBytes = frame.remaining();
         int sizeBytes = frameBytes;

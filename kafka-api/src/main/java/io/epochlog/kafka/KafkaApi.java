@@ -39,11 +39,17 @@ import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.RequestLatencies;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
+import io.epochlog.kafka.session.ShardRouter;
+import io.epochlog.kafka.session.SharedState;
 import io.epochlog.kafka.session.StartMode;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
@@ -73,14 +79,20 @@ import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
- * The Kafka protocol of one broker. Requests are decoded and validated on network threads and handled on the state
+ * The Kafka protocol of one shard. Shard 0 accepts all connections and serves all APIs; the others serve those of the data path.
+ * Requests are decoded and validated on network threads and handled on the state
  * thread, where this object is also created.
  */
 public final class KafkaApi {
     private final BrokerContext context;
     private final SessionRegistry sessions;
     private final ApiRegistry apis;
+    private final ProducerIdOwnership ownership;
+    private final ProduceHandler produceHandler;
+    private final FetchHandler fetchHandler;
+    private final MetadataHandler metadataHandler;
 
+    /** Creates shard 0. */
     public KafkaApi(
             NodeRuntime runtime,
             KafkaApiSettings settings,
@@ -89,6 +101,39 @@ public final class KafkaApi {
             LogStore store,
             GroupService groups,
             TransactionService transactions) {
+        this(runtime, settings, controller, replicas, store, Optional.empty());
+        registerSecurityApis();
+        registerTransactionApis(transactions);
+        registerAdminApis();
+        registerClusterChangeApis();
+        GroupHandler groupHandler = new GroupHandler(groups, context);
+        for (ApiKeys apiKey : GroupService.API_KEYS) {
+            apis.registerDecoder(
+                    apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);
+        }
+        apis.registerOperatorDecoder(new OperatorHandler(context));
+    }
+
+    /** Creates a further shard. */
+    public KafkaApi(
+            NodeRuntime runtime,
+            KafkaApiSettings settings,
+            ControllerChannel controller,
+            LocalReplicas replicas,
+            LogStore store,
+            KafkaApi firstShard) {
+        this(runtime, settings, controller, replicas, store, Optional.of(firstShard));
+    }
+
+    private KafkaApi(
+            NodeRuntime runtime,
+            KafkaApiSettings settings,
+            ControllerChannel controller,
+            LocalReplicas replicas,
+            LogStore store,
+            Optional<KafkaApi> firstShard) {
+        SharedState shared =
+                firstShard.map(api -> api.context.shards().getSharedState()).orElseGet(SharedState::new);
         context = new BrokerContext(
                 runtime,
                 settings,
@@ -99,29 +144,40 @@ public final class KafkaApi {
                 replicas.getTransactionParticipants(),
                 replicas.getRetentionChannel(),
                 MemoryBudget.createBudget(settings, runtime.metrics()),
-                new RefusalLog(runtime),
+                new RefusalLog(runtime, shared),
                 new RequestLatencies(runtime.metrics()),
-                new TimerWheel(runtime.loop()));
+                new TimerWheel(runtime.loop()),
+                new ShardRouter(runtime, controller, shared));
         runtime.batchingDelay().setMaxDelayMs(settings.maxFetchPacingMs());
         sessions = new SessionRegistry(context, replicas);
         AccessRules rules = new AccessRules();
         apis = new ApiRegistry(
                 settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
-        registerSecurityApis();
-        ProducerIdOwnership ownership = new ProducerIdOwnership(context);
-        registerDataApis(ownership);
-        registerTransactionApis(transactions, ownership);
-        registerAdminApis();
-        registerClusterChangeApis();
-        GroupHandler groupHandler = new GroupHandler(groups, context);
-        for (ApiKeys apiKey : GroupService.API_KEYS) {
-            apis.registerDecoder(
-                    apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);
-        }
-        apis.registerOperatorDecoder(new OperatorHandler(context, sessions.getUsageSampler()));
+
+        ownership = new ProducerIdOwnership(context);
+        produceHandler = new ProduceHandler(context, ownership);
+        fetchHandler = new FetchHandler(context);
+        metadataHandler = new MetadataHandler(context, sessions);
+        sessions.setMovableState(produceHandler);
+        registerDataApis();
+        linkShards(new TreeMap<>(Map.of(runtime.shardIndex(), this)));
     }
 
-    /** Safe to call on a network thread. */
+    /** Call on each shard's thread before the first session, with all online shards by index. One shard alone needs no call. */
+    public void linkShards(SortedMap<Integer, KafkaApi> shards) {
+        context.shards()
+                .linkShards(shards.values().stream()
+                        .map(api -> new ShardRouter.Shard(api.context, api.sessions, api.apis))
+                        .toList());
+        produceHandler.linkShards(
+                shards.values().stream().map(api -> api.produceHandler).toList());
+        fetchHandler.linkShards(
+                shards.values().stream().map(api -> api.fetchHandler).toList());
+        metadataHandler.linkShards(
+                shards.values().stream().map(api -> api.metadataHandler).toList());
+    }
+
+    /** Call only for shard 0. Safe to call on a network thread. */
     public ClientSession openSession(ClientConnection connection) {
         return new Session(context, sessions, apis, connection);
     }
@@ -170,9 +226,11 @@ public final class KafkaApi {
                 quotas::handleAlterQuotas);
     }
 
-    private void registerDataApis(ProducerIdOwnership ownership) {
-        apis.registerInPlaceHandler(ApiKeys.PRODUCE, StartMode.PIPELINED, new ProduceHandler(context, ownership));
-        apis.registerInPlaceHandler(ApiKeys.FETCH, StartMode.SERIAL, new FetchHandler(context));
+    private void registerDataApis() {
+        apis.registerInPlaceHandler(ApiKeys.PRODUCE, StartMode.PIPELINED, produceHandler);
+        apis.registerInPlaceHandler(ApiKeys.FETCH, StartMode.SERIAL, fetchHandler);
+        apis.registerHandler(
+                ApiKeys.METADATA, StartMode.SERIAL, MetadataRequestData::new, metadataHandler::handleMetadata);
         OffsetLookupHandler lookups = new OffsetLookupHandler(context);
         apis.registerHandler(
                 ApiKeys.LIST_OFFSETS, StartMode.PIPELINED, LookupParser::parseListOffsets, lookups::handleListOffsets);
@@ -186,7 +244,7 @@ public final class KafkaApi {
                 });
     }
 
-    private void registerTransactionApis(TransactionService transactions, ProducerIdOwnership ownership) {
+    private void registerTransactionApis(TransactionService transactions) {
         TransactionHandler handler = new TransactionHandler(
                 transactions, new InitProducerIdHandler(context, ownership), new OffsetCommitStalls(context));
         apis.registerDecoder(ApiKeys.INIT_PRODUCER_ID, StartMode.PIPELINED, handler);
@@ -215,13 +273,12 @@ public final class KafkaApi {
 
     private void registerAdminApis() {
         apis.registerDecoder(ApiKeys.API_VERSIONS, StartMode.SERIAL, new ApiVersionsHandler(context, apis));
-        MetadataHandler metadata = new MetadataHandler(context, sessions);
-        apis.registerHandler(ApiKeys.METADATA, StartMode.SERIAL, MetadataRequestData::new, metadata::handleMetadata);
+
         apis.registerHandler(
                 ApiKeys.DESCRIBE_CLUSTER,
                 StartMode.SERIAL,
                 DescribeClusterRequestData::new,
-                metadata::handleDescribeCluster);
+                metadataHandler::handleDescribeCluster);
         TopicAdminHandler topics = new TopicAdminHandler(context);
         apis.registerHandler(
                 ApiKeys.CREATE_TOPICS, StartMode.SERIAL, CreateTopicsRequestData::new, topics::handleCreateTopics);

@@ -2,19 +2,17 @@ package io.epochlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.InProcessConnection;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.Topic;
-import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -30,13 +28,11 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that exchanges serialized frames with a broker, and checks their size and order. */
-public final class TestClient implements ClientConnection {
+public final class TestClient extends InProcessConnection {
     private static final long TIMEOUT_MS = 40_000;
     private static final String CLIENT_ID = "test";
 
     private final Simulation simulation;
-    private final EventLoop loop;
-    private final ClientSession session;
     private final @Nullable ClientListener listener;
     private final ArrayDeque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
@@ -60,10 +56,10 @@ public final class TestClient implements ClientConnection {
     public boolean readingPaused;
 
     TestClient(Simulation simulation, TestCluster.Broker broker, @Nullable ClientListener listener) {
+        super(broker.runtime().loop());
         this.listener = listener;
         this.simulation = simulation;
-        loop = broker.runtime().loop();
-        session = broker.api().openSession(this);
+        openSession(broker.api()::openSession);
     }
 
     public static ByteBuffer encodeRequest(ApiMessage request, int version, int correlationId) {
@@ -74,26 +70,19 @@ public final class TestClient implements ClientConnection {
     public void sendFrame(ByteBuffer frame) {
         // Requests take both paths in turn: that of a network thread, and that of a broker with one core.
         if (sentFrameCount++ % 3 == 0) {
-            loop.execute(session.decodeRequest(frame));
-            return;
+            submitDecodedRequest(frame);
+        } else {
+            submitInput(_ -> inPlaceCount += handleRequest(frame) ? 1 : 0);
         }
-        loop.execute(() -> {
-            if (session.tryHandleInPlace(frame)) {
-                inPlaceCount++;
-                frame.clear().put(new byte[frame.capacity()]);
-            } else {
-                session.decodeRequest(frame).run();
-            }
-        });
     }
 
     /** Runs {@code onAdmitted} once the broker would read a request of {@code sizeBytes}. */
     public void announceLargeRequest(int sizeBytes, boolean resumed, Runnable onAdmitted) {
-        loop.execute(() -> session.admitLargeRequest(sizeBytes, resumed, onAdmitted));
+        submitInput(session -> session.admitLargeRequest(sizeBytes, resumed, onAdmitted));
     }
 
     public void suspendLargeRequest() {
-        loop.execute(session::suspendLargeRequest);
+        submitInput(ClientSession::suspendLargeRequest);
     }
 
     public void sendRequest(ApiMessage request) {
@@ -167,21 +156,16 @@ public final class TestClient implements ClientConnection {
     }
 
     public void setUnsentSharedBytes(long sizeBytes) {
-        loop.execute(() -> session.handleUnsentSharedBytes(sizeBytes));
+        submitInput(session -> session.handleUnsentSharedBytes(sizeBytes));
     }
 
     public void setUnsentBytes(long sizeBytes) {
-        loop.execute(() -> session.handleUnsentBytes(sizeBytes));
+        submitInput(session -> session.handleUnsentBytes(sizeBytes));
     }
 
     @Override
     public @Nullable ClientListener findListener() {
         return listener;
-    }
-
-    @Override
-    public InetAddress getClientAddress() {
-        return InetAddress.getLoopbackAddress();
     }
 
     @Override
@@ -195,16 +179,14 @@ public final class TestClient implements ClientConnection {
         if (discardsResponses) {
             return;
         }
-        ByteBuffer frame = ByteBuffer.allocate(response.getMaxSizeBytes());
-        response.writeTo(frame);
-        frame.flip();
+        ByteBuffer frame = serializeResponse(response);
         sharedBlocks = response.encodeSharedBlocks();
         if (sharedBlocks != null) {
-            ByteBuffer joinedBlocks = ByteBuffer.allocate(frame.remaining());
+            ByteBuffer joinedBlocks = ByteBuffer.allocate(frame.limit());
             sharedBlocks.forEach(joinedBlocks::put);
-            assertThat(joinedBlocks.flip()).isEqualTo(frame);
+            assertThat(joinedBlocks.flip()).isEqualTo(frame.duplicate().rewind());
         }
-        assertThat(frame.getInt()).isEqualTo(frame.remaining());
+
         responses.addLast(frame);
         responseListener.run();
     }
@@ -228,9 +210,7 @@ public final class TestClient implements ClientConnection {
 
     @Override
     public void close() {
-        loop.execute(() -> {
-            closed = true;
-            session.handleClose();
-        });
+        submitInput(_ -> closed = true);
+        super.close();
     }
 }

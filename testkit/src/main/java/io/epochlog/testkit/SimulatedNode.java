@@ -153,8 +153,15 @@ public final class SimulatedNode {
     /** Suspends the threads whose names start with {@code threadNamePrefix}, as a slow disk would. */
     public void stallLoops(String threadNamePrefix, long durationMs) {
         if (process != null) {
-            process.stallLoops(threadNamePrefix, simulation.getNowNanos() + durationMs * 1_000_000);
+            process.stallLoops(
+                    name -> name.startsWith(threadNamePrefix), simulation.getNowNanos() + durationMs * 1_000_000);
         }
+    }
+
+    /** Like {@link #stallLoops}, for one thread whose name can begin those of others. */
+    public void stallLoop(String threadName, long durationMs) {
+        Objects.requireNonNull(process)
+                .stallLoops(threadName::equals, simulation.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs));
     }
 
     /** Sets the upper bound of the random delay before each task of a thread other than the state thread. */

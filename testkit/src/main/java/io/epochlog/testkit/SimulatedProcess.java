@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link SimulatedNode}, from its start to its stop. No task of a stopped process runs. */
@@ -81,9 +82,9 @@ final class SimulatedProcess {
         return loop;
     }
 
-    void stallLoops(String threadNamePrefix, long untilNanos) {
+    void stallLoops(Predicate<String> threadFilter, long untilNanos) {
         for (SimulatedLoop loop : loops) {
-            if (loop.getThreadName().startsWith(threadNamePrefix)) {
+            if (threadFilter.test(loop.getThreadName())) {
                 loop.stallUntil(untilNanos);
             }
         }

@@ -7,6 +7,7 @@ import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
@@ -30,21 +31,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * DeleteRecords. The leader checks that the offset is committed, and the controller records it in the partition's state,
- * so the deletion holds under every later leader, even one that was not in the ISR. Confined to the state thread.
+ * so the deletion holds under every later leader, even one that was not in the ISR. Confined to one shard; each
+ * partition is checked by its owner's instance.
  */
 public final class DeleteRecordsHandler {
     private final BrokerContext context;
+
+    /** The connection's {@link ChangeForwarder}, as a partition's owner sees it. */
+    private interface ChangeSender {
+        void sendChange(ControllerRequest change, Consumer<ControllerReply> callback);
+    }
 
     public DeleteRecordsHandler(BrokerContext context) {
         this.context = context;
     }
 
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
-        Map<PartitionLeader, Long> arrivalOffsets = collectHighWatermarks(request);
+        // Only afterwards is the connection examined, so a shard that answers late cannot extend the deletion.
+        ShardCall.<Map<PartitionLeader, Long>>queryShards(
+                exchange.getSession(),
+                (shard, callback) ->
+                        callback.accept(new DeleteRecordsHandler(shard.context()).collectHighWatermarks(request)),
+                shardOffsets -> {
+                    Map<PartitionLeader, Long> arrivalOffsets = new HashMap<>();
+                    shardOffsets.forEach(arrivalOffsets::putAll);
+                    executeIfAwaited(exchange, request, arrivalOffsets);
+                });
+    }
+
+    private void executeIfAwaited(
+            Exchange exchange, DeleteRecordsRequestData request, Map<PartitionLeader, Long> arrivalOffsets) {
         Consumer<Boolean> executeRequest = _ -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
-            CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
+            CompletionBarrier barrier = new CompletionBarrier(() -> {
+                exchange.sendResponse(response);
+                forwarder.finishRequest();
+            });
             DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
                     request.topics().stream()
                             .flatMap(topic -> topic.partitions().stream()
@@ -65,10 +88,14 @@ public final class DeleteRecordsHandler {
                         continue;
                     }
                     barrier.addPart();
-                    startDeletion(topic, partition, arrivalOffsets, forwarder, result, error -> {
-                        result.setErrorCode(error.code());
-                        barrier.completePart();
-                    });
+                    ShardCall call = ShardCall.selectOwner(exchange.getSession(), topic, partition.partitionIndex());
+                    ChangeSender sender = (change, callback) -> call.continueOnOrigin(() ->
+                            forwarder.sendChange(change, reply -> call.continueOnOwner(() -> callback.accept(reply))));
+                    call.start(() -> new DeleteRecordsHandler(call.owner())
+                            .startDeletion(topic, partition, arrivalOffsets, sender, result, call.replyTo(error -> {
+                                result.setErrorCode(error.code());
+                                barrier.completePart();
+                            })));
                 }
             }
             barrier.completePart();
@@ -102,7 +129,7 @@ public final class DeleteRecordsHandler {
             @Nullable Topic topic,
             DeleteRecordsPartition partition,
             Map<PartitionLeader, Long> arrivalOffsets,
-            ChangeForwarder forwarder,
+            ChangeSender forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
         PartitionLeader leader =
@@ -136,7 +163,7 @@ public final class DeleteRecordsHandler {
             PartitionLeader leader,
             long requestedOffset,
             Map<PartitionLeader, Long> arrivalOffsets,
-            ChangeForwarder forwarder,
+            ChangeSender forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
         if (!leader.isServing() || !(leader.isEpochCommitted() || isKnownCommitted(leader, requestedOffset))) {
@@ -181,7 +208,7 @@ public final class DeleteRecordsHandler {
     private void sendDeletion(
             PartitionLeader leader,
             ControllerRequest.DeleteRecords deletion,
-            ChangeForwarder forwarder,
+            ChangeSender forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
         forwarder.sendChange(deletion, reply -> {

@@ -2,13 +2,13 @@ package io.epochlog.kafka.admin;
 
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,7 +25,7 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/** DescribeLogDirs and AlterReplicaLogDirs, for this broker's one data directory. Confined to the state thread. */
+/** DescribeLogDirs and AlterReplicaLogDirs, with one directory for each online shard. Confined to shard 0. */
 public final class LogDirsHandler {
     private static final String DATA_DIRECTORY_KEY = "data.directory";
 
@@ -36,6 +36,13 @@ public final class LogDirsHandler {
     }
 
     public void handleDescribeRequest(Exchange exchange, DescribeLogDirsRequestData request) {
+        ShardCall.<DescribeLogDirsResult>queryShards(
+                exchange.getSession(),
+                (shard, callback) -> callback.accept(describeDirectory(shard.context(), request)),
+                results -> exchange.sendResponse(new DescribeLogDirsResponseData().setResults(results)));
+    }
+
+    private static DescribeLogDirsResult describeDirectory(BrokerContext context, DescribeLogDirsRequestData request) {
         MetadataImage image = context.getImage();
         Map<String, DescribeLogDirsTopic> topicsByName = new TreeMap<>();
         for (PartitionId partitionId :
@@ -51,13 +58,12 @@ public final class LogDirsHandler {
                                 .setPartitionSize(log.getSizeBytes()));
             }
         }
-        DescribeLogDirsResult directory = new DescribeLogDirsResult()
-                .setLogDir(getDataDirectory())
+        return new DescribeLogDirsResult()
+                .setLogDir(getDirectory(context))
                 .setTopics(new ArrayList<>(topicsByName.values()));
-        exchange.sendResponse(new DescribeLogDirsResponseData().setResults(List.of(directory)));
     }
 
-    /** Nothing can move, but the rollback plans of kafka-reassign-partitions name each replica's directory. */
+    /** This request moves nothing, but the rollback plans of kafka-reassign-partitions name each replica's directory. */
     public void handleAlterRequest(Exchange exchange, AlterReplicaLogDirsRequestData request) {
         context.refresher().refreshImage(_ -> {
             AlterReplicaLogDirsResponseData response = new AlterReplicaLogDirsResponseData();
@@ -80,19 +86,26 @@ public final class LogDirsHandler {
 
     /** The tool retries REPLICA_NOT_AVAILABLE, which is the answer until the reassignment reaches this broker. */
     private Errors checkLocation(String path, String topicName, int partitionIndex) {
-        if (!path.equals(getDataDirectory())) {
+        if (context.shards().listShards().stream().noneMatch(shard -> path.equals(getDirectory(shard.context())))) {
             return Errors.LOG_DIR_NOT_FOUND;
         }
         Topic topic = context.getImage().findTopic(topicName);
         PartitionState state =
                 topic == null ? null : context.getImage().findPartition(new PartitionId(topic.id(), partitionIndex));
-        return state != null && state.replicas().contains(context.runtime().nodeId())
-                ? Errors.NONE
-                : Errors.REPLICA_NOT_AVAILABLE;
+        if (state == null || !state.replicas().contains(context.runtime().nodeId())) {
+            return Errors.REPLICA_NOT_AVAILABLE;
+        }
+        BrokerContext owner = context.shards()
+                .getShard(context.shards().findOwnerIndex(topic, partitionIndex))
+                .context();
+        return path.equals(getDirectory(owner)) ? Errors.NONE : Errors.POLICY_VIOLATION;
     }
 
-    private String getDataDirectory() {
-        return context.settings().brokerConfig().getOrDefault(DATA_DIRECTORY_KEY, ".");
+    /** Thread-safe. */
+    private static String getDirectory(BrokerContext shard) {
+        int shardIndex = shard.runtime().shardIndex();
+        Map<String, String> config = shard.settings().brokerConfig();
+        return config.getOrDefault(DATA_DIRECTORY_KEY, ".") + (shardIndex == 0 ? "" : "/shard-" + shardIndex);
     }
 
     private static Set<PartitionId> resolvePartitions(MetadataImage image, DescribeLogDirsRequestData request) {

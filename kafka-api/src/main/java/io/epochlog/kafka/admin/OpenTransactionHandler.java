@@ -1,15 +1,17 @@
 package io.epochlog.kafka.admin;
 
 import io.epochlog.kafka.common.CompletionBarrier;
+import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
-import io.epochlog.metadata.Topic;
+import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
@@ -37,13 +39,14 @@ public final class OpenTransactionHandler {
                 .forEach(topic -> indexesByTopic
                         .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
                         .addAll(topic.partitionIndexes()));
+        CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
         indexesByTopic.forEach((name, indexes) -> response.topics()
                 .add(new DescribeProducersResponseData.TopicResponse()
                         .setName(name)
                         .setPartitions(indexes.stream()
-                                .map(index -> describePartition(name, index))
+                                .map(index -> describePartition(exchange, name, index, barrier))
                                 .toList())));
-        exchange.sendResponse(response);
+        barrier.completePart();
     }
 
     public void handleWriteMarkers(Exchange exchange, WriteTxnMarkersRequestData request) {
@@ -64,24 +67,33 @@ public final class OpenTransactionHandler {
                         result.setErrorCode(error.code());
                         barrier.completePart();
                     };
-                    resolveLeader(
-                            topic.name(), index, completion, leader -> endTransaction(leader, marker, completion));
+                    callLeader(
+                            exchange,
+                            topic.name(),
+                            index,
+                            completion,
+                            (call, leader) -> endTransaction(call.owner(), leader, marker, call.replyTo(completion)));
                 }
             }
         }
         barrier.completePart();
     }
 
-    private DescribeProducersResponseData.PartitionResponse describePartition(String topicName, int index) {
+    private DescribeProducersResponseData.PartitionResponse describePartition(
+            Exchange exchange, String topicName, int index, CompletionBarrier barrier) {
         DescribeProducersResponseData.PartitionResponse result =
                 new DescribeProducersResponseData.PartitionResponse().setPartitionIndex(index);
-        resolveLeader(
-                topicName,
-                index,
-                error -> result.setErrorCode(error.code()),
-                leader -> result.setActiveProducers(leader.getLog().getTransactions().listOpenTransactions().stream()
-                        .map(OpenTransactionHandler::describeProducer)
-                        .toList()));
+        barrier.addPart();
+        Consumer<Errors> completion = error -> {
+            result.setErrorCode(error.code());
+            barrier.completePart();
+        };
+        callLeader(exchange, topicName, index, completion, (call, leader) -> {
+            result.setActiveProducers(leader.getLog().getTransactions().listOpenTransactions().stream()
+                    .map(OpenTransactionHandler::describeProducer)
+                    .toList());
+            call.replyTo(completion).accept(Errors.NONE);
+        });
         return result;
     }
 
@@ -92,14 +104,15 @@ public final class OpenTransactionHandler {
                 .setCurrentTxnStartOffset(open.firstOffset());
     }
 
-    private void endTransaction(PartitionLeader leader, WritableTxnMarker marker, Consumer<Errors> completion) {
+    private static void endTransaction(
+            BrokerContext owner, PartitionLeader leader, WritableTxnMarker marker, Consumer<Errors> completion) {
         TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(marker.producerId());
         if (marker.transactionResult() && open == null) {
             completion.accept(Errors.INVALID_REQUEST);
         } else if (open == null || open.producerEpoch() != marker.producerEpoch()) {
             completion.accept(open == null ? Errors.NONE : Errors.INVALID_PRODUCER_EPOCH);
         } else {
-            context.participants()
+            owner.participants()
                     .endTransaction(
                             leader,
                             open,
@@ -117,16 +130,24 @@ public final class OpenTransactionHandler {
         }
     }
 
-    private void resolveLeader(
-            String topicName, int index, Consumer<Errors> onError, Consumer<PartitionLeader> onLeader) {
-        Topic topic = context.getImage().findTopic(topicName);
-        PartitionLeader leader = context.leaders().findServingLeader(topic, index, -1);
-        if (leader == null) {
-            onError.accept(context.leaders().explainRefusal(topic, index, -1));
-        } else if (!leader.getLog().getTransactions().isComplete()) {
-            onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
-        } else {
-            onLeader.accept(leader);
-        }
+    private void callLeader(
+            Exchange exchange,
+            String topicName,
+            int index,
+            Consumer<Errors> onError,
+            BiConsumer<ShardCall, PartitionLeader> onLeader) {
+        ShardCall.callLeader(
+                exchange.getSession(),
+                context.getImage().findTopic(topicName),
+                index,
+                LeaderResolver.NO_EPOCH,
+                onError,
+                (call, leader) -> {
+                    if (leader.getLog().getTransactions().isComplete()) {
+                        onLeader.accept(call, leader);
+                    } else {
+                        call.replyTo(onError).accept(Errors.NOT_LEADER_OR_FOLLOWER);
+                    }
+                });
     }
 }

@@ -5,12 +5,10 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
-import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.RequestDecoder;
-import io.epochlog.kafka.session.UsageSampler;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.OffsetGaps;
@@ -18,14 +16,8 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.storage.api.PartitionLog;
-import io.epochlog.storage.epoch.EpochEntry;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,14 +30,10 @@ public final class OperatorHandler implements RequestDecoder {
 
     private static final int ELECTION_TIMEOUT_MS = 15_000;
 
-    /** For each replica of a request that names several, so that the response does not grow with their age. */
-    private static final int MAX_LISTED_EPOCHS = 64;
-
     private final BrokerContext context;
-    private final UsageSampler usageSampler;
 
-    public OperatorHandler(BrokerContext context, UsageSampler usageSampler) {
-        this.usageSampler = usageSampler;
+    public OperatorHandler(BrokerContext context) {
+
         this.context = context;
     }
 
@@ -60,6 +48,7 @@ public final class OperatorHandler implements RequestDecoder {
     }
 
     private void handleRequest(OperatorRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
+        StoreQueries stores = new StoreQueries(exchange.getSession(), callback);
         switch (request) {
             case OperatorRequest.DescribeCluster _ ->
                 context.refresher()
@@ -69,7 +58,7 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.DescribeTopic(String name) ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeTopic(name, imageCurrent)));
             case OperatorRequest.DescribeReplicas(List<PartitionId> partitionIds) ->
-                callback.accept(describeReplicas(partitionIds));
+                stores.describeReplicas(partitionIds);
             case OperatorRequest.DescribeControllers(int timeoutMs) ->
                 context.sendToController(
                         new ControllerRequest.DescribeControllers(),
@@ -80,27 +69,15 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.ListSlowBrokers _ ->
                 callback.accept(new OperatorResponse.SlowBrokers(
                         context.controller().getImage().listSlowBrokerIds()));
-            case OperatorRequest.DescribeUsage _ -> callback.accept(usageSampler.createReport());
             case OperatorRequest.ListRefusedProducers _ ->
                 callback.accept(
                         new OperatorResponse.RefusedProducers(context.refusals().listRefusedProducers()));
-            case OperatorRequest.ListQuarantineFiles _ ->
-                context.store()
-                        .getQuarantine()
-                        .listFileNames(
-                                names -> callback.accept(new OperatorResponse.QuarantineFiles(names)),
-                                failure -> callback.accept(describeReadFailure(failure)));
+            case OperatorRequest.DescribeUsage _ -> stores.describeUsage();
+            case OperatorRequest.ListQuarantineFiles _ -> stores.listQuarantineFiles();
             case OperatorRequest.ReadQuarantineFile(String name, long position) ->
-                context.store()
-                        .getQuarantine()
-                        .readFile(
-                                name,
-                                position,
-                                range -> callback.accept(new OperatorResponse.QuarantineBytes(range)),
-                                failure -> callback.accept(describeReadFailure(failure)));
+                stores.readQuarantineFile(name, position);
             case OperatorRequest.PreviewSettings preview ->
-                context.refresher()
-                        .refreshImage(_ -> callback.accept(new SettingsPreview(context, preview).listDeletions()));
+                context.refresher().refreshImage(_ -> stores.previewSettings(preview));
             case OperatorRequest.SetProtection _
             when context.getImage().getFeatureVersion() < FeatureVersion.V4 ->
                 callback.accept(new OperatorResponse.Failure(
@@ -109,8 +86,7 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.SetProtection(topicId, groupId, enabled), exchange, callback);
             case OperatorRequest.ReleaseOffsets release ->
                 context.refresher().refreshImage(_ -> releaseOffsets(release, callback));
-            case OperatorRequest.ChecksumRange range ->
-                new RangeChecksummer(context, range, callback).readNextBatches();
+            case OperatorRequest.ChecksumRange range -> stores.checksumRange(range);
             case OperatorRequest.DeclareLost(BrokerIncarnation broker) ->
                 forwardRequest(new ControllerRequest.DeclareLost(broker), exchange, callback);
             case OperatorRequest.DeclareStopped(BrokerIncarnation successor) ->
@@ -123,10 +99,7 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.Decommission(brokerId), exchange, callback);
             case OperatorRequest.CancelDecommission(int brokerId) ->
                 forwardRequest(new ControllerRequest.CancelDecommission(brokerId), exchange, callback);
-            case OperatorRequest.ListWritablePartitions _ ->
-                callback.accept(new OperatorResponse.WritablePartitions(context.store().listPartitions().stream()
-                        .filter(this::isWritable)
-                        .toList()));
+            case OperatorRequest.ListWritablePartitions _ -> stores.listWritablePartitions();
             case OperatorRequest.AddControllers add ->
                 forwardRequest(new ControllerRequest.AddControllers(add.endpoints()), exchange, callback);
             case OperatorRequest.DescribeFeatureVersion _ ->
@@ -186,12 +159,6 @@ public final class OperatorHandler implements RequestDecoder {
                         reply -> callback.accept(new OperatorResponse.ReleasedOffsets(reply.offsets())));
     }
 
-    private boolean isWritable(PartitionId partitionId) {
-        PartitionLeader leader = context.leaders()
-                .findServingLeader(context.getImage().findTopic(partitionId.topicId()), partitionId.index(), -1);
-        return leader != null && leader.canCommit();
-    }
-
     private OperatorResponse describeGaps(String name, boolean imageCurrent) {
         OperatorResponse response = describeTopic(name, imageCurrent);
         if (!(response instanceof OperatorResponse.TopicState(Topic topic))) {
@@ -203,31 +170,6 @@ public final class OperatorHandler implements RequestDecoder {
         }
         gapsByPartition.values().removeIf(OffsetGaps::isEmpty);
         return new OperatorResponse.TopicGaps(gapsByPartition);
-    }
-
-    private static OperatorResponse describeReadFailure(IOException failure) {
-        return new OperatorResponse.Failure("cannot read the quarantine: " + failure);
-    }
-
-    private OperatorResponse describeReplicas(List<PartitionId> partitionIds) {
-        List<ReplicaState> replicas = new ArrayList<>();
-        for (PartitionId partitionId : new LinkedHashSet<>(partitionIds)) {
-            PartitionLog log = context.store().findLog(partitionId);
-            if (log != null) {
-                List<EpochEntry> history = log.getEpochHistory().getEntries();
-                replicas.add(new ReplicaState(
-                        partitionId,
-                        partitionIds.size() == 1
-                                ? history
-                                : history.subList(Math.max(0, history.size() - MAX_LISTED_EPOCHS), history.size()),
-                        log.getLogStartOffset(),
-                        log.getHighWatermark(),
-                        log.getLogEndOffset(),
-                        log.getDurablePosition(),
-                        log.getSizeBytes()));
-            }
-        }
-        return new OperatorResponse.Replicas(replicas);
     }
 
     /** These requests can give up or move data, so each is logged. */

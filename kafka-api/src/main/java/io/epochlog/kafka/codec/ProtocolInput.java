@@ -2,6 +2,7 @@ package io.epochlog.kafka.codec;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.apache.kafka.common.errors.InvalidRequestException;
 
 /**
@@ -40,6 +41,11 @@ final class ProtocolInput {
 
     void setPosition(int position) {
         index = arrayOffset + position;
+    }
+
+    /** Returns a copy of the input from {@code position} on. */
+    ByteBuffer copyFrom(int position) {
+        return ByteBuffer.wrap(Arrays.copyOfRange(bytes, arrayOffset + position, endIndex));
     }
 
     byte readByte() {

@@ -13,6 +13,7 @@ public abstract class RequestReader {
     final ProtocolInput input = new ProtocolInput();
     short version;
 
+    private int bodyPosition;
     private int topicsPosition;
     private int remainingTopicCount;
     private int remainingPartitionCount;
@@ -30,9 +31,15 @@ public abstract class RequestReader {
     public final void openRequest(ByteBuffer body, short requestVersion) {
         version = requestVersion;
         input.openBuffer(body);
+        bodyPosition = input.getPosition();
         readRequestFields(body);
         topicsPosition = input.getPosition();
         rewindTopics();
+    }
+
+    /** Returns a copy of what {@link #openRequest} got. */
+    public final ByteBuffer copyBody() {
+        return input.copyFrom(bodyPosition);
     }
 
     /** Moves back to before the first topic. */

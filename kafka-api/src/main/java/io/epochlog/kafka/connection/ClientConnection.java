@@ -1,7 +1,11 @@
 package io.epochlog.kafka.connection;
 
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Prefetchable;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The transport of one Kafka client. Called on the state thread. */
@@ -40,4 +44,14 @@ public interface ClientConnection extends Prefetchable {
 
     /** Closes the connection after the queued responses. {@link ClientSession#handleClose} follows. */
     void close();
+
+    /**
+     * Continues the connection on another shard's {@code loop}, with the session that {@code sessionFactory} creates there. That gets
+     * {@code heldFrames}, then all further input, and the close. Reading resumes. The calling session has no unsent bytes, makes no
+     * further call, and gets none.
+     */
+    default void moveToLoop(
+            EventLoop loop, Function<ClientConnection, ClientSession> sessionFactory, List<ByteBuffer> heldFrames) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot move between shards");
+    }
 }

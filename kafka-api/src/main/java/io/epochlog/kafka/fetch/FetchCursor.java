@@ -62,10 +62,11 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     private boolean withheld;
 
-    /** Maintained by the {@link FetchSession}. */
+    /** Maintained by the {@link CursorSet}. */
     int sessionIndex;
 
     boolean pending;
+    boolean reportDue;
 
     /** All that the result of a disk read depends on. */
     record ReadKey(PartitionLeader leader, long offset, int maxBytes, boolean readCommitted) {}
@@ -81,7 +82,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         /** Returns whether this is a full request, and the previous one had the same version and was sent to another leader. */
         boolean isRetryAfterRedirect();
 
-        void handleRedirect(short version);
+        void handleRedirect();
 
         /** Returns the name of the broker's listener that the connection uses. */
         String getListenerName();
@@ -128,7 +129,8 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         return recordBytes;
     }
 
-    void updatePosition(FetchRequestReader request) {
+    void updatePosition(FetchRequestReader request, int entryIndex) {
+        requestIndex = entryIndex;
         fetchOffset = request.getFetchOffset();
         readOffset = fetchOffset;
         readCommitted = request.isReadCommitted();
@@ -176,6 +178,13 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     boolean isClientAhead() {
         return resultFinal && context.leaders().isClientAhead(findTopic(), partitionIndex, currentLeaderEpoch);
+    }
+
+    /** Returns whether the result is an error because another shard has become the partition's owner. */
+    boolean hasOtherOwner() {
+        return resultFinal
+                && context.shards().findOwnerIndex(findTopic(), partitionIndex)
+                        != context.shards().getOwnIndex();
     }
 
     /** Returns whether the records at the offset were committed before the previous response, or there was none. */
@@ -367,7 +376,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
             errorCode = Errors.NONE.code();
         } else if (errorCode == Errors.NOT_LEADER_OR_FOLLOWER.code()
                 || errorCode == Errors.FENCED_LEADER_EPOCH.code()) {
-            listener.handleRedirect(version);
+            listener.handleRedirect();
             currentLeader = CurrentLeader.convertHint(
                     context.leaders().findHint(findTopic(), partitionIndex), listener.getListenerName());
         }

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.fetch;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.FetchResponseWriter;
@@ -13,7 +14,10 @@ import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.Metrics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 
@@ -27,6 +31,8 @@ public final class FetchHandler implements InPlaceHandler {
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter incrementalCounter;
     private final Metrics.Counter byteCounter;
+    private final Metrics.Counter remoteCounter;
+    private final Map<Integer, FetchHandler> handlersByShardIndex = new HashMap<>();
 
     public FetchHandler(BrokerContext context) {
         this.context = context;
@@ -37,11 +43,20 @@ public final class FetchHandler implements InPlaceHandler {
         responseCounter = metrics.createCounter("kafka_fetch_responses_total", "Fetch responses to consumers");
         incrementalCounter = metrics.createCounter(
                 "kafka_incremental_fetch_responses_total", "Fetch responses that continued a fetch session");
+        remoteCounter = metrics.createCounter(
+                "kafka_forwarded_fetches_total",
+                "Fetch responses with partitions of another shard than their connection's");
         byteCounter = metrics.createCounter("kafka_fetch_bytes_total", "Record bytes sent to consumers");
         metrics.registerGauge(
                 "kafka_fetch_pacing_milliseconds",
                 "How long a record may wait for others to share a Fetch response",
                 delay::getFetchDelayMs);
+    }
+
+    /** {@code handlers} are those of all online shards. */
+    public void linkShards(List<FetchHandler> handlers) {
+        handlers.forEach(
+                handler -> handlersByShardIndex.put(handler.context.runtime().shardIndex(), handler));
     }
 
     @Override
@@ -50,7 +65,7 @@ public final class FetchHandler implements InPlaceHandler {
         reader.openRequest(body, header.requestApiVersion());
         reader.skipToEnd();
         return exchange -> {
-            stateReader.openRequest(body, exchange.getVersion());
+            openRequest(body, exchange.getVersion());
             startRequest(exchange);
         };
     }
@@ -84,22 +99,39 @@ public final class FetchHandler implements InPlaceHandler {
         return congestionDetector;
     }
 
-    /** Called while the connection is being dequeued, with the records selected. */
-    void sendResponse(Exchange exchange, FetchSession session, long recordBytes) {
-        List<FetchCursor> cursors = session.getPendingCursors();
+    BrokerContext getContext() {
+        return context;
+    }
+
+    FetchHandler getShardHandler(int shardIndex) {
+        return Objects.requireNonNull(handlersByShardIndex.get(shardIndex));
+    }
+
+    /** Returns this shard's reader, which is valid until the next request. It does not change {@code body}. */
+    @CanIgnoreReturnValue
+    FetchRequestReader openRequest(ByteBuffer body, short version) {
+        stateReader.openRequest(body, version);
+        return stateReader;
+    }
+
+    void countRemoteResponse() {
+        remoteCounter.increment();
+    }
+
+    /** Returns the empty list of the results that {@link #sendResponse} sends. */
+    List<FetchResult> beginResponse() {
         frame.results.clear();
-        for (int index = 0; index < cursors.size(); index++) {
-            if (cursors.get(index).completeResult(exchange.getVersion()) || !session.isIncremental()) {
-                frame.results.add(cursors.get(index));
-            }
-        }
-        session.completeRequest();
-        frame.writer.setSessionId(session.getSessionId());
+        return frame.results;
+    }
+
+    /** Called while the connection is being dequeued. */
+    void sendResponse(Exchange exchange, int sessionId, boolean incremental, long recordBytes) {
+        frame.writer.setSessionId(sessionId);
         frame.correlationId = exchange.getCorrelationId();
         frame.version = exchange.getVersion();
         responseCounter.increment();
         byteCounter.add(recordBytes);
-        if (session.isIncremental()) {
+        if (incremental) {
             incrementalCounter.increment();
         }
         exchange.sendFrame(frame);

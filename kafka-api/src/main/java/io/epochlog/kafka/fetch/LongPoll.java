@@ -93,6 +93,15 @@ final class LongPoll implements Prefetchable {
         dueMs = recordBytes > 0 && recordBytes < LARGE_RESPONSE_BYTES ? NO_COMMIT : 0;
     }
 
+    /** Returns the bytes that the current wait has counted, as long as they are below its {@code minBytes}. */
+    long getReadableBytes() {
+        return readableBytes;
+    }
+
+    boolean isWaiting() {
+        return waiting;
+    }
+
     /** Ends the wait, if any. */
     void endWait() {
         if (waiting) {

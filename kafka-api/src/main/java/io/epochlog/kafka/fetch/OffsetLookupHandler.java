@@ -4,16 +4,16 @@ import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.client.DivergedPositions;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.EpochCommitWaiter;
-import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.kafka.session.DiskReadQueue;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
-import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.TimestampLookup;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -31,7 +31,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** ListOffsets and OffsetForLeaderEpoch, with which consumers find and validate positions. Confined to the state thread. */
+/** ListOffsets and OffsetForLeaderEpoch, with which consumers find and validate positions. Confined to one shard; each
+ * partition is looked up by its owner's instance. */
 public final class OffsetLookupHandler {
     private static final short FIRST_VERSION_WITH_EPOCH = 4;
     private static final short FIRST_VERSION_WITH_OFFSET_NOT_AVAILABLE = 5;
@@ -64,20 +65,20 @@ public final class OffsetLookupHandler {
                     result.setLeaderEpoch(exchange.getVersion() >= FIRST_VERSION_WITH_EPOCH ? found.epoch() : -1);
                     barrier.completePart();
                 };
-                resolveLeader(
+                callLeader(
+                        exchange,
                         topic.name(),
                         partition.partitionIndex(),
                         partition.currentLeaderEpoch(),
                         onError,
-                        leader -> findOffset(
-                                exchange.getSession().getDiskReads(),
-                                leader,
-                                partition.timestamp(),
-                                onError,
-                                request.isolationLevel() == 0
-                                        ? onFound
-                                        : found -> limitToStableOffset(
-                                                leader, partition.timestamp(), found, onError, onFound)));
+                        (call, leader) -> new OffsetLookupHandler(call.owner())
+                                .listOffset(
+                                        call,
+                                        leader,
+                                        partition.timestamp(),
+                                        request.isolationLevel() != 0,
+                                        call.replyTo(onError),
+                                        call.replyTo(onFound)));
             }
         }
         barrier.completePart();
@@ -100,16 +101,27 @@ public final class OffsetLookupHandler {
                     barrier.completePart();
                 };
 
-                resolveLeader(
+                callLeader(
+                        exchange,
                         topic.topic(),
                         partition.partition(),
                         partition.currentLeaderEpoch(),
                         onError,
-                        leader -> findEpochEnd(leader, partition.leaderEpoch(), true, onError, divergence -> {
-                            divergedPositions.recordValidation(leader.getPartitionId(), divergence.offset());
-                            result.setLeaderEpoch(divergence.epoch()).setEndOffset(divergence.offset());
-                            barrier.completePart();
-                        }));
+                        (call, leader) -> {
+                            PartitionId partitionId = leader.getPartitionId();
+                            new OffsetLookupHandler(call.owner())
+                                    .findEpochEnd(
+                                            leader,
+                                            partition.leaderEpoch(),
+                                            true,
+                                            call.replyTo(onError),
+                                            call.replyTo(divergence -> {
+                                                divergedPositions.recordValidation(partitionId, divergence.offset());
+                                                result.setLeaderEpoch(divergence.epoch())
+                                                        .setEndOffset(divergence.offset());
+                                                barrier.completePart();
+                                            }));
+                        });
             }
         }
         barrier.completePart();
@@ -123,25 +135,39 @@ public final class OffsetLookupHandler {
         });
     }
 
-    private void resolveLeader(
+    private void callLeader(
+            Exchange exchange,
             String topicName,
             int partitionIndex,
             int clientEpoch,
             Consumer<Errors> onError,
-            Consumer<PartitionLeader> onLeader) {
-        LeaderResolver leaders = context.leaders();
+            BiConsumer<ShardCall, PartitionLeader> onLeader) {
         context.refresher()
                 .runAfterRefreshIf(
-                        leaders.isClientAhead(context.getImage().findTopic(topicName), partitionIndex, clientEpoch),
-                        () -> {
-                            Topic topic = context.getImage().findTopic(topicName);
-                            PartitionLeader leader = leaders.findServingLeader(topic, partitionIndex, clientEpoch);
-                            if (leader == null) {
-                                onError.accept(leaders.explainRefusal(topic, partitionIndex, clientEpoch));
-                            } else {
-                                onLeader.accept(leader);
-                            }
-                        });
+                        context.leaders()
+                                .isClientAhead(context.getImage().findTopic(topicName), partitionIndex, clientEpoch),
+                        () -> ShardCall.callLeader(
+                                exchange.getSession(),
+                                context.getImage().findTopic(topicName),
+                                partitionIndex,
+                                clientEpoch,
+                                onError,
+                                onLeader));
+    }
+
+    private void listOffset(
+            ShardCall call,
+            PartitionLeader leader,
+            long timestamp,
+            boolean readCommitted,
+            Consumer<Errors> onError,
+            Consumer<TimestampLookup.Found> onFound) {
+        findOffset(
+                call,
+                leader,
+                timestamp,
+                onError,
+                readCommitted ? found -> limitToStableOffset(leader, timestamp, found, onError, onFound) : onFound);
     }
 
     /** Never reports (-1, -1), on which default clients skip to the log end. */
@@ -171,7 +197,7 @@ public final class OffsetLookupHandler {
     }
 
     private void findOffset(
-            DiskReadQueue diskReads,
+            ShardCall call,
             PartitionLeader leader,
             long timestamp,
             Consumer<Errors> onError,
@@ -202,7 +228,7 @@ public final class OffsetLookupHandler {
                     () -> onFound.accept(new TimestampLookup.Found(leader.getLatestOffset(), -1, leader.getEpoch())));
         } else if (timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
             confirmHighWatermark(
-                    leader, onError, () -> findOffsetByTimestamp(diskReads, leader, timestamp, onError, onFound));
+                    leader, onError, () -> findOffsetByTimestamp(call, leader, timestamp, onError, onFound));
         } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             onFound.accept(createAbsentOffset()); // There is no tiered storage.
@@ -263,12 +289,12 @@ public final class OffsetLookupHandler {
     }
 
     private void findOffsetByTimestamp(
-            DiskReadQueue diskReads,
+            ShardCall call,
             PartitionLeader leader,
             long timestamp,
             Consumer<Errors> onError,
             Consumer<TimestampLookup.Found> onFound) {
-        diskReads.submitRead(onReadEnd -> {
+        call.submitDiskRead(onReadEnd -> {
             Consumer<TimestampLookup> completion = lookup -> {
                 onReadEnd.run();
                 if (!leader.isServing()) {

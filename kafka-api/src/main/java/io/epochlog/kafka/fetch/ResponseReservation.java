@@ -31,6 +31,10 @@ final class ResponseReservation {
         return reservation != null;
     }
 
+    boolean isWaiting() {
+        return timer != null;
+    }
+
     /** Returns 0 unless the memory is reserved. */
     long getGrantedBytes() {
         return grantedBytes;

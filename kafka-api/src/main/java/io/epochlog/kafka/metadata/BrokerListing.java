@@ -30,7 +30,11 @@ final class BrokerListing {
     /** {@link Long#MAX_VALUE} for a live broker, since a response can precede the update that reports its failure. */
     private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
 
-    private Set<ClientKey> dataClientKeys = Set.of();
+    private List<BrokerListing> shardListings = List.of();
+
+    /** The other shards read it, since a client's connections can be on any of them. */
+    private volatile Set<ClientKey> dataClientKeys = Set.of();
+
     private long keysExpiryMs = Long.MIN_VALUE;
 
     /** What the connections of one client have in common. It has hash codes, so that a cached key keeps no long string in memory. */
@@ -45,6 +49,13 @@ final class BrokerListing {
     BrokerListing(EventLoop loop, SessionRegistry sessions) {
         this.loop = loop;
         this.sessions = sessions;
+    }
+
+    void linkShards(List<BrokerListing> listings) {
+        shardListings = listings;
+        if (listings.size() > 1) {
+            loop.repeatEveryMs(CLIENT_KEY_CACHE_TIME_MS, this::updateDataClientKeys);
+        }
     }
 
     /**
@@ -70,8 +81,7 @@ final class BrokerListing {
     /** An admin client can share a consumer's key, but it names no topics when it refreshes its brokers. */
     private boolean keepsFailedBrokers(Session session, boolean namesTopics) {
         return !session.getProfile().hasBehavior(ClientBehavior.TOLERATES_OMITTED_BROKERS)
-                && (isDataConnection(session)
-                        || (namesTopics && getDataClientKeys().contains(new ClientKey(session))));
+                && (isDataConnection(session) || (namesTopics && isDataClient(new ClientKey(session))));
     }
 
     private static boolean isDataConnection(Session session) {
@@ -79,15 +89,20 @@ final class BrokerListing {
                 || session.getMetadataRequestState().isCoordinatorClient();
     }
 
-    private Set<ClientKey> getDataClientKeys() {
+    private boolean isDataClient(ClientKey key) {
         if (loop.getMonotonicMs() >= keysExpiryMs) {
-            keysExpiryMs = loop.getMonotonicMs() + CLIENT_KEY_CACHE_TIME_MS;
-            dataClientKeys = sessions.listSessions().stream()
-                    .filter(BrokerListing::isDataConnection)
-                    .map(ClientKey::new)
-                    .collect(Collectors.toSet());
+            updateDataClientKeys();
         }
-        return dataClientKeys;
+        return shardListings.stream().anyMatch(listing -> listing.dataClientKeys.contains(key));
+    }
+
+    private void updateDataClientKeys() {
+        keysExpiryMs = loop.getMonotonicMs() + CLIENT_KEY_CACHE_TIME_MS;
+        dataClientKeys = sessions.listSessions().stream()
+                .filter(session -> isDataConnection(session)
+                        && !session.getProfile().hasBehavior(ClientBehavior.TOLERATES_OMITTED_BROKERS))
+                .map(ClientKey::new)
+                .collect(Collectors.toSet());
     }
 
     void handleMetadataUpdate(MetadataUpdate update) {

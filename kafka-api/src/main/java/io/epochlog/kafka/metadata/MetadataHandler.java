@@ -70,6 +70,12 @@ public final class MetadataHandler {
         context.controller().addMetadataListener(brokerListing::handleMetadataUpdate);
     }
 
+    /** {@code handlers} are those of all online shards. */
+    public void linkShards(List<MetadataHandler> handlers) {
+        brokerListing.linkShards(
+                handlers.stream().map(handler -> handler.brokerListing).toList());
+    }
+
     /**
      * A client asks as soon as a broker's connection closes, which is before the elections. A response that still named
      * that broker would make it back off exponentially, so the request waits for them.

@@ -7,10 +7,15 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.InPlaceHandler;
+import io.epochlog.kafka.session.Session;
+import io.epochlog.kafka.session.SessionPlacement;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.storage.record.TransactionBatches;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,7 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Produce: validates batches on the thread that read them, and hands them to a pooled {@link ProduceOperation}. */
-public final class ProduceHandler implements InPlaceHandler {
+public final class ProduceHandler implements InPlaceHandler, SessionPlacement.MovableState {
     private static final ApiError MISSING_TRANSACTIONAL_ID = new ApiError(
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
             "a transactional batch needs a request with a transactional ID");
@@ -29,31 +34,51 @@ public final class ProduceHandler implements InPlaceHandler {
     private static final int MAX_INLINE_DECOMPRESSED_BYTES = 4 << 20;
 
     private final BrokerContext context;
-    private final TopicCache topics;
-    private final RetryOrder retryOrder;
-    private final ProducerIdOwnership ownership;
+    private final ProduceShard shard;
+    private final Int2ObjectMap<ProduceShard> shardsByIndex = new Int2ObjectOpenHashMap<>();
     private final Metrics.Counter batchCounter;
     private final ProduceRequestReader stateReader = new ProduceRequestReader();
     private final RecordSummaries stateSummaries = new RecordSummaries();
     private final BatchValidator stateValidator;
     private final BatchValidator workerValidator;
     private final ValidationQueue validationQueue;
-    private final ProduceResponseWriter writer = new ProduceResponseWriter();
 
     /** Grows to one validator per network thread. */
     private final Queue<BatchValidator> idleValidators = new ConcurrentLinkedQueue<>();
 
     public ProduceHandler(BrokerContext context, ProducerIdOwnership ownership) {
-        this.ownership = ownership;
+
         this.context = context;
-        topics = new TopicCache(context);
-        retryOrder = new RetryOrder(context.getLoop());
+        shard = new ProduceShard(
+                context,
+                new TopicCache(context),
+                new RetryOrder(context.getLoop()),
+                ownership,
+                new ProduceResponseWriter(),
+                context.runtime()
+                        .metrics()
+                        .createCounter(
+                                "kafka_forwarded_batches_total",
+                                "Produced batches for another shard than their connection's"));
         stateValidator = createInlineValidator();
         validationQueue = new ValidationQueue(context);
         workerValidator = new BatchValidator(context.settings().maxDecompressedBytes());
         batchCounter = context.runtime()
                 .metrics()
                 .createCounter("kafka_produce_batches_total", "Batches received from producers");
+    }
+
+    /** {@code handlers} are those of all online shards. */
+    public void linkShards(List<ProduceHandler> handlers) {
+        handlers.forEach(handler -> shardsByIndex.put(handler.context.runtime().shardIndex(), handler.shard));
+    }
+
+    @Override
+    public Runnable exportState(Session session, int targetIndex) {
+        return shard.retryOrder()
+                .exportConnection(
+                        session.getConnectionId(),
+                        shardsByIndex.get(targetIndex).retryOrder());
     }
 
     @Override
@@ -92,7 +117,7 @@ public final class ProduceHandler implements InPlaceHandler {
 
     @Override
     public void startRequest(Exchange exchange) {
-        startOperation(exchange, Map.of(), stateSummaries);
+        startOperation(exchange, Map.of(), stateSummaries, /* bytesReused= */ true);
     }
 
     private BatchValidator createInlineValidator() {
@@ -103,17 +128,20 @@ public final class ProduceHandler implements InPlaceHandler {
     private void startDecodedOperation(
             Exchange exchange, ByteBuffer body, Map<Integer, ApiError> errorsByBatchIndex, RecordSummaries summaries) {
         stateReader.openRequest(body, exchange.getVersion());
-        startOperation(exchange, errorsByBatchIndex, summaries);
+        startOperation(exchange, errorsByBatchIndex, summaries, /* bytesReused= */ false);
     }
 
     private void startOperation(
-            Exchange exchange, Map<Integer, ApiError> errorsByBatchIndex, RecordSummaries summaries) {
+            Exchange exchange,
+            Map<Integer, ApiError> errorsByBatchIndex,
+            RecordSummaries summaries,
+            boolean bytesReused) {
         ProduceOperation operation = (ProduceOperation) exchange.getReusableFrame();
         if (operation == null) {
-            operation = new ProduceOperation(context, topics, retryOrder, ownership, writer, exchange);
+            operation = new ProduceOperation(shard, shardsByIndex, exchange);
             exchange.setReusableFrame(operation);
         }
-        batchCounter.add(operation.appendBatches(stateReader, errorsByBatchIndex, summaries));
+        batchCounter.add(operation.appendBatches(stateReader, errorsByBatchIndex, summaries, bytesReused));
     }
 
     /** Returns the errors by the batch's index within the request. */

@@ -1,7 +1,7 @@
 package io.epochlog.kafka.produce;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
 import io.epochlog.kafka.codec.ProduceResponseWriter;
@@ -25,6 +25,7 @@ import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.TransactionBatches;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Produce request, which is answered once every batch is committed or has failed (R5), whatever its {@code acks}. It
- * keeps no reference to the request's bytes, and is reused with its exchange. Confined to the state thread.
+ * keeps no reference to the request's bytes, and is reused with its exchange. Confined to the connection's shard, except that each
+ * batch belongs to its partition's owner from {@code appendToLeader} to {@code handleResult}.
  */
 final class ProduceOperation implements ResponseFrame {
     /** An operation with more batches is not reused, which bounds the memory of the pool. */
@@ -46,9 +48,10 @@ final class ProduceOperation implements ResponseFrame {
     private static final short FIRST_VERSION_ADDING_PARTITIONS = 12;
 
     private final BrokerContext context;
-    private final TopicCache topics;
+    private final ProduceShard origin;
+    private final Int2ObjectMap<ProduceShard> shardsByIndex;
+    private final int originIndex;
     private final RetryOrder retryOrder;
-    private final ProducerIdOwnership ownership;
     private final ProduceResponseWriter writer;
     private final Exchange exchange;
     private final StageSampler appendSampler;
@@ -63,40 +66,42 @@ final class ProduceOperation implements ResponseFrame {
 
     private int requestTimeoutMs;
     private @Nullable String transactionalId;
+    private ClientProfile profile = ClientProfile.UNKNOWN;
+    private boolean bytesReused;
     private boolean responseExpected;
     private boolean failed;
     private boolean sampled;
     private long sampledResultNanos;
 
-    ProduceOperation(
-            BrokerContext context,
-            TopicCache topics,
-            RetryOrder retryOrder,
-            ProducerIdOwnership ownership,
-            ProduceResponseWriter writer,
-            Exchange exchange) {
-        this.context = context;
-        this.topics = topics;
-        this.retryOrder = retryOrder;
-        this.ownership = ownership;
-        this.writer = writer;
+    ProduceOperation(ProduceShard origin, Int2ObjectMap<ProduceShard> shardsByIndex, Exchange exchange) {
+        this.origin = origin;
+        this.shardsByIndex = shardsByIndex;
         this.exchange = exchange;
+        context = origin.context();
+        originIndex = context.runtime().shardIndex();
+        retryOrder = origin.retryOrder();
+        writer = origin.writer();
         appendSampler = context.latencies().getAppendSampler();
     }
 
-    /** Passes each batch without a validation error to its leader. Returns the number of batches. */
+    /** Passes each batch without a validation error to its leader. Returns the number of batches. With {@code reused}, the caller overwrites the request afterwards. */
     int appendBatches(
-            ProduceRequestReader request, Map<Integer, ApiError> errorsByBatchIndex, RecordSummaries summaries) {
+            ProduceRequestReader request,
+            Map<Integer, ApiError> errorsByBatchIndex,
+            RecordSummaries summaries,
+            boolean reused) {
         sampled = appendSampler.selectEvent();
         long startNanos = sampled ? context.getLoop().getMonotonicNanos() : 0;
         batchCount = 0;
         responseExpected = request.getAcks() != 0;
         requestTimeoutMs = request.getTimeoutMs();
         transactionalId = request.isTransactional() ? request.getTransactionalId() : null;
+        profile = exchange.getSession().getProfile();
+        bytesReused = reused;
         openPartCount = 1;
         exchange.getSession().addProduceBytes(exchange.getSizeBytes());
         while (request.readNextTopic()) {
-            TopicCache.Entry entry = topics.findEntry(request);
+            TopicCache.Entry entry = origin.topics().findEntry(request);
             TopicKey topicKey = entry == null ? request.getTopicKey() : entry.key();
             while (request.readNextPartition()) {
                 ApiError validationError = errorsByBatchIndex.isEmpty() ? null : errorsByBatchIndex.get(batchCount);
@@ -112,6 +117,9 @@ final class ProduceOperation implements ResponseFrame {
 
         if (sampled) {
             appendSampler.recordNanos(context.getLoop().getMonotonicNanos() - startNanos);
+        }
+        if (context.shards().isSharded()) {
+            exchange.getSession().getPlacement().recordProduce();
         }
         completePart();
         return batchCount;
@@ -167,10 +175,25 @@ final class ProduceOperation implements ResponseFrame {
         exchange.completeWithoutResponse();
     }
 
+    private static ByteBuffer copyBatch(ByteBuffer batch) {
+        return ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining());
+    }
+
     /** One batch of the request, with the header fields that a log line about it needs. */
-    private final class BatchAppend extends ProduceResult implements AppendCallback {
+    private final class BatchAppend extends ProduceResult implements AppendCallback, Runnable {
         private final RecordSummary records = new RecordSummary();
-        private @Nullable Topic topic;
+        private ProduceShard owner = origin;
+        private TopicCache.@Nullable Entry topicEntry;
+
+        /** Set while the batch counts as active there. */
+        private @Nullable BatchRoutes routes;
+
+        /** The batch on its way to another shard. */
+        private @Nullable ByteBuffer forwardedBatch;
+
+        private AppendResult.Status leaderStatus = AppendResult.Status.NOT_LEADER;
+        private boolean sequenceReused;
+        private boolean transactional;
         private @Nullable PartitionLeader leader;
         private int sizeBytes;
         private long maxTimestampMs;
@@ -215,27 +238,65 @@ final class ProduceOperation implements ResponseFrame {
             recordCount = BatchHeader.getOffsetCount(batch, batch.position());
             arrivalIndex = retryOrder.allocateArrivalIndex();
             connectionId = exchange.getSession().getConnectionId();
-            PartitionLeader servingLeader = topics.findServingLeader(entry, partitionIndex);
-            if (servingLeader == null) {
-                boolean known = partitionIndex >= 0
-                        && partitionIndex < entry.topic().partitions().size();
-                // This broker can become the leader before the next batch arrives.
-                applyRetryOrder(entry.topic(), AppendResult.Status.NOT_LEADER);
-                setError(known ? ProduceErrors.NOT_LEADER : ApiError.UNKNOWN_PRODUCE_PARTITION);
-                addLeaderHint(entry.topic());
+            topicEntry = entry;
+            owner = origin;
+            openPartCount++;
+            transactional = transactionalId != null && TransactionBatches.isTransactional(batch, batch.position());
+            if (transactional) {
+                exchange.getSession().getMetadataRequestState().markCoordinatorClient();
+            }
+            if (entry.routes() != null && entry.routes().hasPartition(partitionIndex)) {
+                routeBatch(entry.routes(), batch);
+            } else {
+                appendToLeader(batch);
+            }
+        }
+
+        private void routeBatch(BatchRoutes topicRoutes, ByteBuffer batch) {
+            int ownerIndex = topicRoutes.acquireOwner(partitionIndex);
+            if (ownerIndex == BatchRoutes.CHANGING) {
+                handleResult(AppendResult.Status.NOT_LEADER, -1, false);
                 return;
             }
-            topic = entry.topic();
+            routes = topicRoutes;
+            exchange.getSession().getPlacement().recordBatch(ownerIndex);
+            if (ownerIndex == context.shards().getOwnIndex()) {
+                appendToLeader(batch);
+                return;
+            }
+            owner = shardsByIndex.get(ownerIndex);
+            forwardedBatch = bytesReused ? copyBatch(batch) : batch.duplicate();
+            origin.forwardedBatches().increment();
+            context.shards().submitWork(ownerIndex, exchange.getSession(), sizeBytes, this);
+        }
+
+        /** Runs on the owner for a forwarded batch, and on the connection's shard for a result. */
+        @Override
+        public void run() {
+            ByteBuffer batch = forwardedBatch;
+            if (batch == null) {
+                applyResult();
+            } else {
+                forwardedBatch = null;
+                appendToLeader(batch);
+            }
+        }
+
+        private void appendToLeader(ByteBuffer batch) {
+            PartitionLeader servingLeader =
+                    owner.topics().findServingLeader(Objects.requireNonNull(topicEntry), partitionIndex);
             leader = servingLeader;
-            openPartCount++;
-            if (transactionalId != null && TransactionBatches.isTransactional(batch, batch.position())) {
-                exchange.getSession().getMetadataRequestState().markCoordinatorClient();
-                context.participants()
+            if (servingLeader == null) {
+                // This broker can become the leader before the next batch arrives, so the retry order applies.
+                handleResult(AppendResult.Status.NOT_LEADER, -1, false);
+            } else if (transactional) {
+                owner.context()
+                        .participants()
                         .submitBatch(
                                 servingLeader,
                                 new TransactionalBatch(
-                                        ByteBuffer.allocate(sizeBytes).put(0, batch, batch.position(), sizeBytes),
-                                        transactionalId,
+                                        copyBatch(batch),
+                                        Objects.requireNonNull(transactionalId),
                                         exchange.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS,
                                         connectionId,
                                         this));
@@ -246,12 +307,13 @@ final class ProduceOperation implements ResponseFrame {
 
         @Override
         public RetryBehavior getRetryBehavior() {
-            return exchange.getSession().getProfile().getRetryBehavior(requestTimeoutMs);
+            return profile.getRetryBehavior(requestTimeoutMs);
         }
 
         @Override
         public GapEvidence getGapEvidence() {
-            return ProducerIdTags.removeTag(producerId) < context.getImage().getFirstFlaggedProducerId()
+            return ProducerIdTags.removeTag(producerId)
+                            < owner.context().getImage().getFirstFlaggedProducerId()
                     ? GapEvidence.NONE
                     : GapEvidence.FLAGGED;
         }
@@ -262,24 +324,36 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         @Override
-        public void handleResult(AppendResult.Status leaderStatus, long resultOffset, boolean sequenceReused) {
-            AppendResult.Status status = applyRetryOrder(Objects.requireNonNull(topic), leaderStatus);
-            if (sequenceReused) {
-                logSequenceReuse(Objects.requireNonNull(topic).name());
-            }
+        public void handleResult(AppendResult.Status status, long resultOffset, boolean reused) {
+            leaderStatus = status;
+            sequenceReused = reused;
             if (status == AppendResult.Status.COMMITTED) {
                 baseOffset = resultOffset;
                 logStartOffset = Objects.requireNonNull(leader).getLog().getLogStartOffset();
-            } else {
-                handleFailure(status, Objects.requireNonNull(topic));
+            }
+            leader = null;
+            owner.context().shards().executeOn(originIndex, this);
+        }
+
+        private void applyResult() {
+            Topic topic = Objects.requireNonNull(topicEntry).topic();
+            if (routes != null) {
+                routes.releaseOwner(partitionIndex);
             }
             // An idle operation must not keep a deleted topic in memory.
-            topic = null;
-            leader = null;
+            topicEntry = null;
+            routes = null;
+            AppendResult.Status status = applyRetryOrder(topic, leaderStatus);
+            if (sequenceReused) {
+                logSequenceReuse(topic.name());
+            }
+            if (status != AppendResult.Status.COMMITTED) {
+                resetResult(topicKey, partitionIndex);
+                handleFailure(status, topic);
+            }
             completePart();
         }
 
-        @CanIgnoreReturnValue
         private AppendResult.Status applyRetryOrder(Topic targetTopic, AppendResult.Status status) {
             ApiError error = ProduceErrors.convertStatus(status);
             boolean retriable = error != null && error.error().exception() instanceof RetriableException;
@@ -292,13 +366,13 @@ final class ProduceOperation implements ResponseFrame {
                     new RetryOrder.Attempt(
                             arrivalIndex, new ProducerBatch(producerEpoch, firstSequence, recordCount, -1)),
                     retriable,
-                    exchange.getSession().getProfile().hasBehavior(ClientBehavior.RETRIES_EVERY_BATCH));
+                    profile.hasBehavior(ClientBehavior.RETRIES_EVERY_BATCH));
             return followsRetry && !retriable ? AppendResult.Status.NOT_ENOUGH_REPLICAS_AFTER_APPEND : status;
         }
 
         private @Nullable ApiError findRefusal(Topic targetTopic, ByteBuffer batch) {
-            ApiError refusal =
-                    ownership.findRefusal(BatchHeader.getProducerId(batch, batch.position()), exchange.getSession());
+            ApiError refusal = origin.ownership()
+                    .findRefusal(BatchHeader.getProducerId(batch, batch.position()), exchange.getSession());
             return refusal != null ? refusal : ProduceErrors.findPolicyError(targetTopic, batch, responseExpected);
         }
 
@@ -311,7 +385,9 @@ final class ProduceOperation implements ResponseFrame {
             } else if (error.error() == Errors.INVALID_RECORD || error.error() == Errors.INVALID_TIMESTAMP) {
                 refuseBatch(appendedTopic, error);
             } else {
-                setError(error);
+                boolean known = partitionIndex >= 0
+                        && partitionIndex < appendedTopic.partitions().size();
+                setError(known ? error : ApiError.UNKNOWN_PRODUCE_PARTITION);
             }
             if (status == AppendResult.Status.NOT_LEADER) {
                 addLeaderHint(appendedTopic);

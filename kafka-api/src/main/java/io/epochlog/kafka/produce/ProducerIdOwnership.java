@@ -47,9 +47,6 @@ public final class ProducerIdOwnership {
     /** A barrier that a reply has shown to be stable. The image can show that later. */
     private long confirmedBarrier;
 
-    /** When this broker last saw a batch before the start of the binding. It limits the effect of a wrong wall clock. */
-    private long lastUnboundMs = Long.MIN_VALUE / 2;
-
     public ProducerIdOwnership(BrokerContext context) {
         this.context = context;
         enabled = context.settings().security().authenticationRequired();
@@ -121,7 +118,9 @@ public final class ProducerIdOwnership {
         ProducerIdOwners owners = getOwners();
         MetadataRecord.StartProducerIdBinding start = owners.start();
         if (start == null) {
-            lastUnboundMs = context.getLoop().getMonotonicMs();
+            context.shards()
+                    .getSharedState()
+                    .setLastUnboundBatchMs(context.getLoop().getMonotonicMs());
             return matchesHash(producerId, authentication) ? null : refuseIfImageIsCurrent(producerId, authentication);
         }
         int ownerIndex = owners.indexesByClaimedId()
@@ -157,7 +156,8 @@ public final class ProducerIdOwnership {
     private @Nullable ApiError claimId(long producerId, Authentication authentication, long startTimeMs) {
         long bindingAgeMs = Math.min(
                 context.getLoop().getWallClockMs() - startTimeMs,
-                context.getLoop().getMonotonicMs() - lastUnboundMs);
+                context.getLoop().getMonotonicMs()
+                        - context.shards().getSharedState().getLastUnboundBatchMs());
         if (bindingAgeMs >= CLAIM_PERIOD_MS) {
             return ProduceErrors.UNBOUND_PRODUCER_ID;
         }

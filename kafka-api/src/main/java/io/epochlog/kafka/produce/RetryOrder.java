@@ -5,6 +5,7 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.producer.ProducerBatch;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -56,6 +57,22 @@ final class RetryOrder {
     /** Returns a number above those of all batches that arrived earlier. */
     long allocateArrivalIndex() {
         return nextArrivalIndex++;
+    }
+
+    /** Removes the entries of a connection, and returns the task that adds them to {@code target} on its thread. */
+    Runnable exportConnection(long connectionId, RetryOrder target) {
+        Map<Key, PendingRetry> moved = new LinkedHashMap<>();
+        retries.forEach((key, retry) -> {
+            if (key.connectionId() == connectionId) {
+                moved.put(key, retry);
+            }
+        });
+        moved.keySet().forEach(retries::remove);
+        long minArrivalIndex = nextArrivalIndex;
+        return () -> {
+            target.retries.putAll(moved);
+            target.nextArrivalIndex = Math.max(target.nextArrivalIndex, minArrivalIndex);
+        };
     }
 
     /**

@@ -10,6 +10,9 @@ import io.epochlog.replication.api.PartitionLeader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ final class TopicCache {
 
     private final BrokerContext context;
     private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
+    private final Map<UUID, BatchRoutes> routesByTopicId = new HashMap<>();
     private @Nullable MetadataImage cachedImage;
 
     TopicCache(BrokerContext context) {
@@ -30,25 +34,18 @@ final class TopicCache {
     /** Returns the entry of the topic at which {@code reader} stands, or null if that is unknown. */
     @Nullable
     Entry findEntry(RequestReader reader) {
-        MetadataImage image = context.getImage();
-        if (!image.equals(cachedImage)) {
-            cachedImage = image;
-            Arrays.fill(entries, null);
-        }
         int slot = reader.computeTopicHash() & (SLOT_COUNT - 1);
-        Entry entry = entries[slot];
-        if (entry == null || !reader.matchesTopic(entry.key())) {
-            TopicKey key = reader.getTopicKey();
-            Topic topic = key.findTopic(image);
-            entry = topic == null ? null : new Entry(key, topic, new Int2ObjectOpenHashMap<>());
-            entries[slot] = entry;
-        }
-        return entry;
+        Entry entry = getCurrentEntry(slot);
+        return entry != null && reader.matchesTopic(entry.key()) ? entry : loadEntry(slot, reader.getTopicKey());
     }
 
-    /** See {@link LeaderResolver#findServingLeader}. */
+    /** See {@link LeaderResolver#findServingLeader}. {@code requested} can be another shard's entry, from another image. */
     @Nullable
-    PartitionLeader findServingLeader(Entry entry, int partitionIndex) {
+    PartitionLeader findServingLeader(Entry requested, int partitionIndex) {
+        Entry entry = findOwnEntry(requested);
+        if (entry == null) {
+            return null;
+        }
         PartitionLeader leader = entry.leadersByIndex().get(partitionIndex);
         if (leader == null || !leader.isServing()) {
             leader = context.leaders().findServingLeader(entry.topic(), partitionIndex, LeaderResolver.NO_EPOCH);
@@ -59,5 +56,50 @@ final class TopicCache {
         return leader;
     }
 
-    record Entry(TopicKey key, Topic topic, Int2ObjectMap<PartitionLeader> leadersByIndex) {}
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable Entry findOwnEntry(Entry requested) {
+        Entry entry = getCurrentEntry(requested.slot());
+        if (entry == requested) {
+            return entry;
+        }
+        if (entry == null || !entry.key().equals(requested.key())) {
+            entry = loadEntry(requested.slot(), requested.key());
+        }
+        // A name can denote another topic in this image.
+        return entry != null && entry.topic().id().equals(requested.topic().id()) ? entry : null;
+    }
+
+    private @Nullable Entry getCurrentEntry(int slot) {
+        MetadataImage image = context.getImage();
+        if (!image.equals(cachedImage)) {
+            cachedImage = image;
+            Arrays.fill(entries, null);
+            routesByTopicId.keySet().removeIf(topicId -> image.findTopic(topicId) == null);
+        }
+        return entries[slot];
+    }
+
+    private @Nullable Entry loadEntry(int slot, TopicKey key) {
+        Topic topic = key.findTopic(context.getImage());
+        entries[slot] =
+                topic == null ? null : new Entry(slot, key, topic, findRoutes(topic), new Int2ObjectOpenHashMap<>());
+        return entries[slot];
+    }
+
+    private @Nullable BatchRoutes findRoutes(Topic topic) {
+        if (!context.shards().isSharded()) {
+            return null;
+        }
+        BatchRoutes routes = routesByTopicId.computeIfAbsent(topic.id(), _ -> new BatchRoutes(context.shards()));
+        routes.updateTopic(topic);
+        return routes;
+    }
+
+    /** Other shards read the first three components. {@code routes} is null on a broker with one shard. */
+    record Entry(
+            int slot,
+            TopicKey key,
+            Topic topic,
+            @Nullable BatchRoutes routes,
+            Int2ObjectMap<PartitionLeader> leadersByIndex) {}
 }

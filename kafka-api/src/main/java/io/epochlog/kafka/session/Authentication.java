@@ -29,6 +29,13 @@ public final class Authentication {
         return listener;
     }
 
+    /** Returns the state for the connection's next shard. It omits what was derived from this shard's image. */
+    Authentication createCopy(ClientConnection newConnection) {
+        Authentication copy = new Authentication(newConnection, listener);
+        copy.saslAccount = saslAccount;
+        return copy;
+    }
+
     /** Returns null before authentication. A SASL user takes precedence over a client certificate. */
     public @Nullable String findPrincipal() {
         return listener.anonymous() ? ANONYMOUS_PRINCIPAL : findAuthenticatedPrincipal();

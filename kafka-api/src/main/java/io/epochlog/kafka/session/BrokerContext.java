@@ -14,7 +14,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import java.util.function.Consumer;
 
-/** What the request handlers share. Except for {@code settings}, everything is confined to the state thread. */
+/** What the request handlers of one shard share. Except for {@code settings}, everything is confined to that shard's state thread. */
 public record BrokerContext(
         NodeRuntime runtime,
         KafkaApiSettings settings,
@@ -27,7 +27,8 @@ public record BrokerContext(
         MemoryBudget budget,
         RefusalLog refusals,
         RequestLatencies latencies,
-        TimerWheel timers) {
+        TimerWheel timers,
+        ShardRouter shards) {
     private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
 
     /** The FIN behind a retransmitted request follows within a round trip or one retransmission timeout. */

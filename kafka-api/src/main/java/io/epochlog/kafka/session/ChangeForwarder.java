@@ -151,9 +151,13 @@ public final class ChangeForwarder {
             session.closeConnection();
         }
         change.callback().accept(reply);
-        if (!exchange.isCompleted()) {
-            return;
+        if (exchange.isCompleted()) {
+            finishRequest();
         }
+    }
+
+    /** Call after a response that was not sent inside a change's callback. Repeating it has no effect. */
+    public void finishRequest() {
         if (session.getProfile().hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)) {
             session.getChangeOrigin().renewImageIndex();
         } else if (conflicting) {

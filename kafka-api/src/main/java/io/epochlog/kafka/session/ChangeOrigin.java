@@ -13,6 +13,12 @@ final class ChangeOrigin {
         this.imageIndex = imageIndex;
     }
 
+    ChangeOrigin createCopy(ClientState successor) {
+        ChangeOrigin copy = new ChangeOrigin(successor, imageIndex);
+        copy.connectionId = connectionId;
+        return copy;
+    }
+
     /** Stays the same after {@link Session#renewConnectionId}, or the connection would conflict with its own changes. */
     long getConnectionId() {
         if (connectionId == 0) {

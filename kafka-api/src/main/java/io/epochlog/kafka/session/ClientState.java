@@ -26,8 +26,8 @@ public abstract class ClientState implements ClientSession {
     private final Authentication authentication;
     private final ChangeOrigin changeOrigin;
     private final long openNanos;
-    private final ConsumerState consumerState = new ConsumerState();
-    private final MetadataRequestState metadataRequestState = new MetadataRequestState();
+    private final ConsumerState consumerState;
+    private final MetadataRequestState metadataRequestState;
     private @Nullable String clientId;
     private long connectionId;
     private ClientProfile profile = ClientProfile.UNKNOWN;
@@ -46,6 +46,8 @@ public abstract class ClientState implements ClientSession {
         this.registry = registry;
         openNanos = context.getLoop().getMonotonicNanos();
         this.connection = connection;
+        consumerState = new ConsumerState();
+        metadataRequestState = new MetadataRequestState();
         lastAnsweredRequestMs = context.getLoop().getMonotonicMs();
         authentication = new Authentication(
                 connection,
@@ -53,6 +55,23 @@ public abstract class ClientState implements ClientSession {
                         connection.findListener(),
                         () -> ClientListener.createDefault(context.settings().security())));
         changeOrigin = new ChangeOrigin(this, context.controller().getImageIndexForNewConnection());
+    }
+
+    /** Continues from {@code previous}, which has ended on another shard. */
+    ClientState(ShardRouter.Shard shard, ClientConnection connection, ClientState previous) {
+        context = shard.context();
+        registry = shard.sessions();
+        this.connection = connection;
+        authentication = previous.authentication.createCopy(connection);
+        changeOrigin = previous.changeOrigin.createCopy(this);
+        openNanos = previous.openNanos;
+        consumerState = previous.consumerState;
+        metadataRequestState = previous.metadataRequestState;
+        clientId = previous.clientId;
+        connectionId = previous.connectionId;
+        profile = previous.profile;
+        lastAnsweredRequestMs = previous.lastAnsweredRequestMs;
+        lastIdleEndMs = previous.lastIdleEndMs;
     }
 
     public BrokerContext getContext() {
@@ -89,6 +108,11 @@ public abstract class ClientState implements ClientSession {
         return ClientName.createFrom(authentication.findPrincipal(), clientId);
     }
 
+    /** Describes the client for a log line. Any thread that handles one of its requests may call this. */
+    public String describeClient() {
+        return "client.id=" + clientId + " at " + getClientAddress().getHostAddress();
+    }
+
     public ClientProfile getProfile() {
         return profile;
     }
@@ -106,7 +130,7 @@ public abstract class ClientState implements ClientSession {
     }
 
     public void renewConnectionId() {
-        connectionId = registry.allocateConnectionId();
+        connectionId = context.shards().getSharedState().allocateConnectionId();
     }
 
     ChangeOrigin getChangeOrigin() {

@@ -240,8 +240,9 @@ public final class Exchange implements Runnable, Prefetchable {
 
     /** Describes the sender for a log line. */
     public String describeClient() {
-        return "client.id=" + (pooled ? session.getClientId() : clientId) + " at "
-                + session.getClientAddress().getHostAddress();
+        return pooled
+                ? session.describeClient()
+                : "client.id=" + clientId + " at " + session.getClientAddress().getHostAddress();
     }
 
     void startHandler() {

@@ -5,7 +5,7 @@ import io.epochlog.runtime.Metrics;
 
 /**
  * The bytes that clients' requests hold now. Each kind has its own share, so that one kind of client cannot stall
- * another: consumers that do not read leave the producers their memory. Confined to the state thread.
+ * another: consumers that do not read leave the producers their memory. Each shard has its own, confined to its thread.
  *
  * @param requests unanswered requests; over the limit, the connection that holds the most is closed
  * @param appends Produce requests in progress; over the limit, producers are paused
@@ -15,6 +15,7 @@ import io.epochlog.runtime.Metrics;
  * @param mediumResponses the part of those in connections that hold at most 2 MiB; further Fetch responses of that size wait
  * @param largeResponses the part in the other connections; further larger Fetch responses wait
  * @param cursors fetch sessions; over the limit, large ones end with their request
+ * @param copiedRecords records that wait to be sent by another shard; over the limit, further responses get none
  */
 public record MemoryBudget(
         MemoryAccount requests,
@@ -24,7 +25,8 @@ public record MemoryBudget(
         MemoryAccount responses,
         MemoryAccount mediumResponses,
         MemoryAccount largeResponses,
-        MemoryAccount cursors) {
+        MemoryAccount cursors,
+        MemoryAccount copiedRecords) {
     /** A disk read transfers whole chunks, so it reserves this much however little it asks for. */
     public static final int MIN_DISK_READ_BYTES = 256 * 1024;
 
@@ -51,7 +53,8 @@ public record MemoryBudget(
                 new MemoryAccount(RESPONSE_BYTES),
                 new MemoryAccount(MEDIUM_RESPONSES_BYTES),
                 new MemoryAccount(RESPONSE_BYTES),
-                new MemoryAccount(CURSOR_BYTES));
+                new MemoryAccount(CURSOR_BYTES),
+                new MemoryAccount(RESPONSE_BYTES));
         metrics.registerGauge(
                 "kafka_produce_bytes_in_progress",
                 "Bytes of Produce requests in progress",
@@ -66,6 +69,10 @@ public record MemoryBudget(
                 budget.responses::getUsedBytes);
         metrics.registerGauge(
                 "kafka_fetch_session_bytes", "Bytes that fetch sessions hold", budget.cursors::getUsedBytes);
+        metrics.registerGauge(
+                "kafka_copied_record_bytes",
+                "Bytes of records that wait to be sent by another shard",
+                budget.copiedRecords::getUsedBytes);
         return budget;
     }
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Measures clients against their quotas. Only a quota that is overdrawn or partly used has an entry. Confined to the state thread. */
+/** Measures clients against their quotas.  Confined to the state thread. */
 final class QuotaMeters {
     /** A client may be this far ahead of its rate. */
     static final long BURST_MS = 1_000;
@@ -20,17 +20,11 @@ final class QuotaMeters {
 
     private final BrokerContext context;
 
-    /** When each quota's rate will have covered all that was charged to it. */
-    private final SequencedMap<Quota, Double> repaymentTimesMs = new LinkedHashMap<>();
-
-    private long sweepMs;
-
     /** The quota of the clients {@code sharers}, with a {@code rate} per second. A new rate is a new quota, which starts unused. */
     record Quota(QuotaEntity sharers, QuotaType type, double rate) {}
 
     QuotaMeters(BrokerContext context) {
         this.context = context;
-        sweepMs = context.getLoop().getMonotonicMs();
     }
 
     Map<QuotaEntity, Map<String, String>> getDefinitions() {
@@ -54,17 +48,32 @@ final class QuotaMeters {
 
     /** Returns for how long the client has to pause. */
     int chargeQuota(Quota quota, long amount) {
-        long nowMs = context.getLoop().getEventMs();
-        if (nowMs - sweepMs >= SWEEP_INTERVAL_MS) {
-            sweepMs = nowMs;
-            repaymentTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
+        return context.shards()
+                .getSharedState()
+                .getQuotaLedger()
+                .chargeQuota(quota, amount, context.getLoop().getEventMs());
+    }
+
+    /** The use of quotas on all shards of a broker. Only one that is overdrawn or partly used has an entry. Thread-safe. */
+    static final class Ledger {
+        /** When each quota's rate will have covered all that was charged to it. */
+        private final SequencedMap<Quota, Double> repaymentTimesMs = new LinkedHashMap<>();
+
+        private long sweepMs;
+
+        private synchronized int chargeQuota(Quota quota, long amount, long nowMs) {
+
+            if (nowMs - sweepMs >= SWEEP_INTERVAL_MS) {
+                sweepMs = nowMs;
+                repaymentTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
+            }
+            double repaymentMs = Math.max((double) nowMs, repaymentTimesMs.getOrDefault(quota, (double) nowMs))
+                    + 1e3 * (double) amount / quota.rate();
+            repaymentTimesMs.putLast(quota, repaymentMs);
+            if (repaymentTimesMs.size() > MAX_METER_COUNT) {
+                repaymentTimesMs.pollFirstEntry();
+            }
+            return (int) Math.max(0, repaymentMs - (double) (nowMs + BURST_MS));
         }
-        double repaymentMs = Math.max((double) nowMs, repaymentTimesMs.getOrDefault(quota, (double) nowMs))
-                + 1e3 * (double) amount / quota.rate();
-        repaymentTimesMs.putLast(quota, repaymentMs);
-        if (repaymentTimesMs.size() > MAX_METER_COUNT) {
-            repaymentTimesMs.pollFirstEntry();
-        }
-        return (int) Math.max(0, repaymentMs - (double) (nowMs + BURST_MS));
     }
 }

@@ -48,10 +48,11 @@ public final class RefusalLog {
 
     private final EventLoop loop;
     private final Map<Kind, Metrics.Counter> counters = new TreeMap<>();
-    private final RefusedProducers refusedProducers = new RefusedProducers();
+    private final RefusedProducers refusedProducers;
     private final Map<Kind, Long> nextLogTimesMs = new TreeMap<>();
 
-    public RefusalLog(NodeRuntime runtime) {
+    public RefusalLog(NodeRuntime runtime, SharedState shared) {
+        refusedProducers = shared.getRefusedProducers();
         loop = runtime.loop();
         for (Kind kind : Kind.values()) {
             counters.put(kind, runtime.metrics().createCounter(kind.metricName, kind.help));

@@ -84,8 +84,15 @@ public final class Session extends ClientState {
     private boolean readingPaused;
     private boolean suspended;
     private boolean requestReceived;
+    private boolean inheritsBusyStart;
     private boolean queued;
-    private boolean closed;
+    private boolean placementPaused;
+
+    /** Also after a move. Shard 0 reads it before it sends a change for another shard. */
+    private volatile boolean closed;
+
+    /** Exists from its first use on a broker with several shards. */
+    private @Nullable SessionPlacement placement;
 
     /** Routes frames to their handlers. */
     public interface FrameDecoder {
@@ -94,6 +101,9 @@ public final class Session extends ClientState {
 
         /** See {@link ClientSession#tryHandleInPlace}. */
         boolean tryHandleInPlace(Session session, ByteBuffer frame);
+
+        /** Returns whether this shard serves the API of {@code frame}. */
+        boolean isServed(ByteBuffer frame);
     }
 
     public Session(BrokerContext context, SessionRegistry registry, FrameDecoder decoder, ClientConnection connection) {
@@ -104,8 +114,35 @@ public final class Session extends ClientState {
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
     }
 
+    /** Continues from {@code previous}, which has ended on another shard. */
+    Session(
+            ShardRouter.Shard shard,
+            ClientConnection connection,
+            Session previous,
+            SessionThrottle.@Nullable Pause pause) {
+        super(shard, connection, previous);
+        decoder = shard.decoder();
+        diskReads = new DiskReadQueue(context.budget().diskReads());
+        groupClient = new SessionGroupClient(this, context.getLoop());
+        groupClient.copyFrom(previous.groupClient);
+        acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
+        requestReceived = true;
+        registered = true;
+        inheritsBusyStart = previous.getPlacement().isHoldingRequests();
+        registry.addSession(this);
+        if (pause != null) {
+            throttle = new SessionThrottle(this, registry.getQuotaMeters());
+            throttle.importPause(pause);
+        }
+    }
+
+    /** A shard above 0 decodes inside the task, since an earlier request can make the connection move. */
     @Override
     public Runnable decodeRequest(ByteBuffer frame) {
+        return context.shards().getOwnIndex() == 0 ? decodeExchange(frame) : () -> decodeOrHold(frame);
+    }
+
+    private Exchange decodeExchange(ByteBuffer frame) {
         try {
             return decoder.decodeFrame(this, frame);
         } catch (RuntimeException e) {
@@ -120,11 +157,34 @@ public final class Session extends ClientState {
         }
     }
 
+    private void decodeOrHold(ByteBuffer frame) {
+        if (closed) {
+            return;
+        }
+        if (!isHoldingRequests() && decoder.isServed(frame)) {
+            addExchange(decodeExchange(frame));
+            return;
+        }
+        if (oldestExchange != null) {
+            oldestExchange.endLongPoll();
+        } else if (!isHoldingRequests()) {
+            groupClient.recordBusyStart();
+        }
+        if (throttle != null) {
+            throttle.recordHeldRequest();
+        }
+        suspendLargeRequest();
+        addUnansweredBytes(frame.remaining());
+        getPlacement().holdRequest(frame);
+        registry.enforceMemoryLimit();
+    }
+
     @Override
     public boolean tryHandleInPlace(ByteBuffer frame) {
         return registered
                 && !closed
                 && waitingExchange == null
+                && !isHoldingRequests()
                 && registry.isAcceptingRequests(getClientId())
                 && decoder.tryHandleInPlace(this, frame);
     }
@@ -213,6 +273,31 @@ public final class Session extends ClientState {
         return closed;
     }
 
+    public SessionPlacement getPlacement() {
+        if (placement == null) {
+            placement = new SessionPlacement(this);
+        }
+        return placement;
+    }
+
+    void setPlacementPaused(boolean paused) {
+        placementPaused = paused;
+        updateReadingPaused();
+    }
+
+    /** Returns whether the connection can move now. */
+    boolean isIdle() {
+        return !closed && unansweredCount == 0 && unsentBytes + unsentSharedBytes == 0;
+    }
+
+    SessionThrottle.@Nullable Pause exportPause() {
+        return throttle == null ? null : throttle.exportPause();
+    }
+
+    private boolean isHoldingRequests() {
+        return placementPaused && getPlacement().isHoldingRequests();
+    }
+
     /** Counts a Produce request that starts (positive) or ends, and subjects the connection to the limit on all of them. */
     public void addProduceBytes(long deltaBytes) {
         if (!producer && !closed) {
@@ -277,8 +362,12 @@ public final class Session extends ClientState {
             setClientId(exchange.getClientId());
             registry.addSession(this);
         }
-        if (oldestExchange == null) {
+        if (oldestExchange == null && !inheritsBusyStart) {
             groupClient.recordBusyStart();
+        }
+        inheritsBusyStart = false;
+        if (context.shards().isSharded()) {
+            getPlacement().recordRequest(exchange);
         }
         appendExchange(exchange);
         if (waitingExchange == null) {
@@ -294,6 +383,7 @@ public final class Session extends ClientState {
     /** Returns whether a request other than Fetch waits for the answer to the oldest one. */
     public boolean isLongPollBlockingRequests() {
         return startedCount > 1
+                || isHoldingRequests()
                 || (waitingExchange != null
                         && !Objects.requireNonNull(newestExchange).isFetch());
     }
@@ -366,6 +456,7 @@ public final class Session extends ClientState {
                 || unansweredBytes >= context.settings().maxConnectionBytes()
                 || (producer && registry.areProducersPaused())
                 || floodPaused
+                || placementPaused
                 || (throttle != null && throttle.isPaused());
         if (paused != readingPaused && !closed) {
             readingPaused = paused;
@@ -537,9 +628,12 @@ public final class Session extends ClientState {
             startedCount++;
             exchange.startHandler();
         }
+        if (placementPaused) {
+            getPlacement().scheduleMove();
+        }
     }
 
-    private void releaseState() {
+    void releaseState() {
         closed = true;
         addUnansweredBytes(-unansweredBytes);
         setUnsentBytes(0);

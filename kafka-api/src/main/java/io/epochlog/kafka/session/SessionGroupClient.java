@@ -77,6 +77,12 @@ public final class SessionGroupClient implements GroupClient {
         busySinceNanos = loop.getMonotonicNanos();
     }
 
+    /** Continues after a move. The requests that caused it arrived before it. */
+    void copyFrom(SessionGroupClient previous) {
+        confirmationNanos = previous.confirmationNanos;
+        busySinceNanos = previous.busySinceNanos;
+    }
+
     /** Call after each response. */
     public void closeIfReconnectRequired() {
         if (reconnectRequired) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What all connections of a broker share: the response queue, the pool of exchanges and the memory limits. Confined to the state thread. */
+/** What all connections of a shard share: the response queue, the pool of exchanges and the memory limits. Confined to the state thread. */
 public final class SessionRegistry {
     private static final long AVAILABILITY_CHECK_INTERVAL_MS = 100;
     private static final int MAX_IDLE_EXCHANGES = 4096;
@@ -33,9 +33,10 @@ public final class SessionRegistry {
     private final FloodControl floodControl;
     private final QuotaMeters quotaMeters;
     private final UsageSampler usageSampler;
+    private final Metrics.Counter moves;
+    private SessionPlacement.MovableState movableState = (_, _) -> () -> {};
     private @Nullable Exchange idleExchange;
     private int idleExchangeCount;
-    private long lastConnectionId;
 
     private boolean producersPaused;
     private boolean isolated;
@@ -62,6 +63,7 @@ public final class SessionRegistry {
                 "kafka_produce_pacing_milliseconds",
                 "How long a Produce response may wait for others of its connection",
                 runtime.batchingDelay()::getAcknowledgementDelayMs);
+        moves = metrics.createCounter("kafka_connection_moves_total", "Client connections that moved to another shard");
         producerPauses = metrics.createCounter(
                 "kafka_producer_pauses_total", "Times that all producers were paused to bound memory");
         unavailableCloses = metrics.createCounter(
@@ -128,16 +130,22 @@ public final class SessionRegistry {
         }
     }
 
-    long allocateConnectionId() {
-        return ++lastConnectionId;
-    }
-
     void addSession(Session session) {
         sessions.add(session);
     }
 
     void addProducer(Session session) {
         producers.add(session);
+    }
+
+    public void setMovableState(SessionPlacement.MovableState state) {
+        movableState = state;
+    }
+
+    /** Call once for each move. */
+    Runnable exportState(Session session, int targetIndex) {
+        moves.increment();
+        return movableState.exportState(session, targetIndex);
     }
 
     void removeSession(Session session) {

@@ -44,6 +44,15 @@ final class SessionThrottle {
     private long pauseStartMs;
     private long longPauseEndMs = Long.MIN_VALUE / 2;
     private boolean paused;
+    private boolean heldAfterLongPause;
+
+    /**
+     * What a connection takes to another shard.
+     *
+     * @param remainingMs of the current pause, which began at {@code startMs}
+     * @param followsLongPause whether requests that waited during a long pause can still arrive
+     */
+    record Pause(long startMs, long remainingMs, boolean followsLongPause) {}
 
     SessionThrottle(Session session, QuotaMeters meters) {
         this.session = session;
@@ -59,12 +68,37 @@ final class SessionThrottle {
      * clients send those over the connections of their producer or consumer.
      */
     boolean mayHaveExpired(Exchange exchange) {
-        return session.getContext().getLoop().getEventMs() - longPauseEndMs < QUEUE_DRAIN_MS
-                && CHANGE_APIS.stream().anyMatch(exchange::hasApiKey);
+        return followsLongPause() && CHANGE_APIS.stream().anyMatch(exchange::hasApiKey);
     }
 
     boolean hasProducerQuota() {
         return quotas.containsKey(QuotaType.PRODUCER_BYTE_RATE);
+    }
+
+    Pause exportPause() {
+        long nowMs = session.getContext().getLoop().getEventMs();
+        return new Pause(
+                pauseStartMs, paused ? Math.max(1, resumeMs - nowMs) : 0, heldAfterLongPause || followsLongPause());
+    }
+
+    void importPause(Pause pause) {
+        long nowMs = session.getContext().getLoop().getEventMs();
+        resolveQuotas();
+        longPauseEndMs = pause.followsLongPause() ? nowMs : longPauseEndMs;
+        if (pause.remainingMs() > 0) {
+            pauseStartMs = pause.startMs();
+            resumeMs = nowMs + pause.remainingMs();
+            reviewPause();
+        }
+    }
+
+    /** Notes a request that {@link #mayHaveExpired} will examine only after a move. */
+    void recordHeldRequest() {
+        heldAfterLongPause |= followsLongPause();
+    }
+
+    private boolean followsLongPause() {
+        return session.getContext().getLoop().getEventMs() - longPauseEndMs < QUEUE_DRAIN_MS;
     }
 
     /** Keeps the pause after one response short. */

@@ -49,6 +49,20 @@ public final class UsageSampler {
         return report;
     }
 
+    /** Combines the reports of a broker's shards. Each store reports its share of its file system, and the worst percentile counts. */
+    public static OperatorResponse.Usage mergeReports(List<OperatorResponse.Usage> reports) {
+        return new OperatorResponse.Usage(
+                reports.stream()
+                        .mapToLong(OperatorResponse.Usage::usableDiskBytes)
+                        .sum(),
+                reports.stream()
+                        .mapToLong(OperatorResponse.Usage::produceP99Ms)
+                        .max()
+                        .orElseThrow(),
+                ClientUsage.selectBusiest(
+                        reports.stream().flatMap(report -> report.busiestClients().stream()), MAX_REPORTED_CLIENTS));
+    }
+
     /** Keeps the traffic of a closed connection, so that a client which reconnects for each request is seen too. */
     void addClosedSession(Session session) {
         ClientUsage usage = session.takeUsage();

@@ -7,18 +7,22 @@ import io.epochlog.server.security.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
+import org.jspecify.annotations.Nullable;
 
 /** A socket behind a Netty pipeline, which TLS and the transports other than epoll need. */
 final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements SocketIo {
-    private final IoLoop loop;
+
     private final Channel channel;
-    private final Listener listener;
+    private IoLoop loop;
+    private Listener listener;
+    private @Nullable ChannelFutureListener closeListener;
 
     ChannelSocketIo(IoLoop loop, Channel channel, Listener listener) {
         this.loop = loop;
@@ -28,12 +32,37 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
 
     @Override
     public void registerSocket() {
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new ReadBufferAllocator(listener::getReadLimitBytes, loop::requestImmediatePoll));
-        channel.pipeline().addLast(this);
-        var _ = channel.closeFuture().addListener(_ -> loop.execute(listener::handleDisconnect));
-        var _ = loop.getNettyLoop().register(channel);
+        if (closeListener == null) {
+            channel.config()
+                    .setRecvByteBufAllocator(new ReadBufferAllocator(
+                            () -> listener.getReadLimitBytes(), () -> loop.requestImmediatePoll()));
+            channel.pipeline().addLast(this);
+        }
+        IoLoop currentLoop = loop;
+        Runnable disconnectTask = listener::handleDisconnect;
+        closeListener = _ -> currentLoop.execute(disconnectTask);
+        if (channel.isOpen()) {
+            var _ = channel.closeFuture().addListener(closeListener);
+            var _ = loop.getNettyLoop().register(channel);
+            setReading(true);
+        } else {
+            loop.execute(disconnectTask);
+        }
+    }
+
+    @Override
+    public void detachSocket(Runnable onDetached) {
+        setReading(false);
+        var _ = channel.closeFuture().removeListener(closeListener);
+        var _ = channel.deregister().addListener(_ -> loop.execute(onDetached));
+    }
+
+    /** The pipeline keeps this handler, and with it the state of TLS. */
+    @Override
+    public SocketIo attachSocket(ClientLoop target, Listener newListener) {
+        loop = target.getLoop();
+        listener = newListener;
+        return this;
     }
 
     @Override

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client sockets of one loop, which is either the state thread or a network thread. Confined to that loop, except
+ * The client sockets of one loop, which is either a shard's state thread or a network thread. Confined to that loop, except
  * where noted. Enforces the timeouts and this loop's share of the limit on buffered bytes.
  */
 final class ClientLoop {
@@ -125,8 +125,12 @@ final class ClientLoop {
     SocketIo createSocketIo(Channel channel, SocketIo.Listener listener) {
         return channel instanceof EpollSocketChannel epollChannel
                         && channel.pipeline().first() == null
-                ? new EpollSocketIo(loop, readySockets, (Socket) epollChannel.fd(), readBuffer, listener)
+                ? createEpollIo((Socket) epollChannel.fd(), listener)
                 : new ChannelSocketIo(loop, channel, listener);
+    }
+
+    EpollSocketIo createEpollIo(Socket socket, SocketIo.Listener listener) {
+        return new EpollSocketIo(loop, readySockets, socket, readBuffer, listener);
     }
 
     boolean isStateLoop() {

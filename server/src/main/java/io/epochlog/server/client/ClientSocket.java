@@ -99,6 +99,9 @@ final class ClientSocket implements SocketIo.Listener {
     private boolean closing;
     private boolean closed;
 
+    /** The session has ended for a move. Input is only queued, for the successor. */
+    private boolean moving;
+
     ClientSocket(ClientLoop owner, Channel channel, SessionLink link) {
         this.owner = owner;
         this.channel = channel;
@@ -108,12 +111,45 @@ final class ClientSocket implements SocketIo.Listener {
         io = owner.createSocketIo(channel, this);
     }
 
+    /** Continues from {@code previous} after its {@link #detachChannel}. */
+    ClientSocket(ClientLoop owner, ClientSocket previous, SessionLink link) {
+        this.owner = owner;
+        this.link = link;
+        loop = owner.getLoop();
+        channel = previous.channel;
+        framer = previous.framer;
+        io = previous.io.attachSocket(owner, this);
+        requests.addAll(previous.requests);
+        queuedBytes = requests.stream()
+                .mapToLong(request -> request.remaining() + REQUEST_OVERHEAD_BYTES)
+                .sum();
+        encryptedBytes = previous.encryptedBytes;
+        outputPending = previous.outputPending;
+        prefixRejected = previous.prefixRejected;
+        awaitingFirstRequest = false;
+        // An admission was the previous shard's memory.
+        admission = framer.getAnnouncedBytes() >= LARGE_REQUEST_BYTES ? Admission.NEEDED : Admission.GRANTED;
+    }
+
     /** Starts reading. */
     void registerChannel() {
         inputProgressMs = loop.getMonotonicMs();
         connectedMs = inputProgressMs;
         owner.addSocket(this);
         io.registerSocket();
+    }
+
+    /** Ends this object's part without closing the channel, and then runs {@code onDetached}. */
+    void detachChannel(Runnable onDetached) {
+        moving = true;
+        leaveLoop();
+        if (stallTimer != null) {
+            stallTimer.cancel();
+        }
+        io.detachSocket(() -> {
+            closed = true;
+            onDetached.run();
+        });
     }
 
     @Override
@@ -275,9 +311,7 @@ final class ClientSocket implements SocketIo.Listener {
             backlog = null;
         }
         framer.discardIncompleteRequest();
-        owner.addBufferedBytes(-accountedBytes);
-        accountedBytes = 0;
-        owner.removeSocket(this);
+        leaveLoop();
         io.closeSocket();
         // A separate task, because the caller can be the session.
         loop.execute(() -> owner.runOnStateLoop(link::handleClose));
@@ -327,6 +361,12 @@ final class ClientSocket implements SocketIo.Listener {
         }
         outputPending = true;
         io.writeBytes(bytes);
+    }
+
+    private void leaveLoop() {
+        owner.addBufferedBytes(-accountedBytes);
+        accountedBytes = 0;
+        owner.removeSocket(this);
     }
 
     /** Writes slices until the socket has to keep a part of one. */
@@ -445,7 +485,7 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     private boolean canDispatch() {
-        return !paused && !closing && admission != Admission.REQUESTED;
+        return !paused && !closing && !moving && admission != Admission.REQUESTED;
     }
 
     private void requestAdmission() {
@@ -484,8 +524,8 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     /** Changing whether a socket is read costs a system call, so a pause takes effect only once the queue is long. */
-    private void updateFlowControl() {
-        if (closed) {
+    void updateFlowControl() {
+        if (closed || moving) {
             return;
         }
         long heldBytes = queuedBytes + unsentBytes + encryptedBytes + framer.getAllocatedBytes();

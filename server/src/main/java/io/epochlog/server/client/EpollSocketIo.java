@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle, Prefetchable {
     /** The number of a closed descriptor may already belong to another connection. */
     private boolean closed;
 
+    /** The descriptor is open, and belongs to a successor. */
+    private boolean detached;
+
     EpollSocketIo(IoLoop loop, ReadySockets readySockets, Socket socket, ByteBuffer readBuffer, Listener listener) {
         this.readySockets = readySockets;
         this.loop = loop;
@@ -56,7 +60,7 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle, Prefetchable {
 
     @Override
     public void registerSocket() {
-        registration = loop.registerHandle(this);
+        registration = closed ? null : loop.registerHandle(this);
         if (registration == null) {
             reportDisconnect();
         }
@@ -121,6 +125,23 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle, Prefetchable {
         } catch (IOException | NotYetConnectedException _) {
             // Linux frees the descriptor even if close fails.
         }
+    }
+
+    @Override
+    public void detachSocket(Runnable onDetached) {
+        if (!closed) {
+            closed = true;
+            detached = true;
+            Objects.requireNonNull(registration).cancel();
+        }
+        onDetached.run();
+    }
+
+    @Override
+    public SocketIo attachSocket(ClientLoop target, Listener newListener) {
+        EpollSocketIo successor = target.createEpollIo(socket, newListener);
+        successor.closed = !detached;
+        return successor;
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.epochlog.server.client;
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.CloseOrder;
@@ -21,7 +23,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts Kafka connections on the state thread, and assigns them to the network loops in rotation. */
+/** Accepts Kafka connections on the state thread of shard 0. That carries them until they move to another shard, or else assigns them to
+ * the network loops in rotation. */
 public final class KafkaListener {
 
     private final IoLoop stateLoop;
@@ -38,6 +41,7 @@ public final class KafkaListener {
     private final List<Channel> listenerChannels = new CopyOnWriteArrayList<>();
     private int connectionCount;
     private int nextLoopIndex;
+    private final int acceptingLoopCount;
 
     /** With no {@code networkLoops}, the state thread carries the connections. */
     public KafkaListener(
@@ -46,17 +50,38 @@ public final class KafkaListener {
             ClientLimits limits,
             Metrics metrics,
             Function<ClientConnection, ClientSession> sessionFactory) {
-        this.stateLoop = stateLoop;
+        this(List.of(stateLoop), networkLoops, limits, metrics, sessionFactory);
+    }
+
+    /** {@code shardLoops} begins with that of shard 0, where {@code sessionFactory} opens sessions. Several shards have no {@code networkLoops}. */
+    public KafkaListener(
+            List<IoLoop> shardLoops,
+            List<IoLoop> networkLoops,
+            ClientLimits limits,
+            Metrics metrics,
+            Function<ClientConnection, ClientSession> sessionFactory) {
+        Invariants.checkState(
+                shardLoops.size() == 1 || networkLoops.isEmpty(),
+                "shardCount=%s excludes network threads",
+                shardLoops.size());
+        stateLoop = shardLoops.getFirst();
+        acceptingLoopCount = Math.max(1, networkLoops.size());
         this.limits = limits;
 
         this.sessionFactory = sessionFactory;
         rejections = metrics.createCounter(
                 "client_connections_rejected_total", "Client connections closed for exceeding a limit or a timeout.");
         metrics.registerGauge("client_connections", "Open client connections.", () -> connectionCount);
-        List<IoLoop> loops = networkLoops.isEmpty() ? List.of(stateLoop) : networkLoops;
+        List<IoLoop> loops = networkLoops.isEmpty() ? shardLoops : networkLoops;
         for (IoLoop loop : loops) {
-            clientLoops.add(
-                    new ClientLoop(loop, stateLoop, limits, loops.size(), this::sumBufferedBytes, log, rejections));
+            clientLoops.add(new ClientLoop(
+                    loop,
+                    networkLoops.isEmpty() ? loop : stateLoop,
+                    limits,
+                    loops.size(),
+                    this::sumBufferedBytes,
+                    log,
+                    rejections));
         }
     }
 
@@ -98,15 +123,21 @@ public final class KafkaListener {
         }
         connectionCount++;
         Runnable onClose = connectionTracker.apply(channel);
-        nextLoopIndex = (nextLoopIndex + 1) % clientLoops.size();
+        nextLoopIndex = (nextLoopIndex + 1) % acceptingLoopCount;
         ClientLoop clientLoop = clientLoops.get(nextLoopIndex);
         if (tls != null) {
             tls.addHandler(channel, clientLoop.getLoop());
         }
-        SessionLink link = new SessionLink(clientLoop, channel, listener, address.getAddress(), closedLink -> {
-            removeLink(closedLink);
-            onClose.run();
-        });
+        SessionLink link = new SessionLink(
+                clientLoop,
+                channel,
+                listener,
+                address.getAddress(),
+                this::findClientLoop,
+                closedLink -> stateLoop.execute(() -> {
+                    removeLink(closedLink);
+                    onClose.run();
+                }));
         link.openSession(sessionFactory);
         if (!link.getSession().isAuthenticated()) {
             unauthenticatedLinks.add(link);
@@ -115,6 +146,13 @@ public final class KafkaListener {
 
     private long sumBufferedBytes() {
         return clientLoops.stream().mapToLong(ClientLoop::getBufferedBytes).sum();
+    }
+
+    private ClientLoop findClientLoop(EventLoop shardLoop) {
+        return clientLoops.stream()
+                .filter(clientLoop -> clientLoop.getLoop().equals(shardLoop))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void removeLink(SessionLink link) {

@@ -4,8 +4,12 @@ import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.connection.ResponseFrame;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Invariants;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,25 +26,39 @@ final class SessionLink implements ClientConnection {
     private final ClientLoop clientLoop;
     private final ClientListener listener;
     private final InetAddress clientAddress;
-    private final Consumer<SessionLink> closeHandler;
+    private final Function<EventLoop, ClientLoop> shardFinder;
+    private final Runnable closeHandler;
     private final ClientSocket socket;
 
     private volatile @Nullable String certificateSubject;
     private @Nullable ClientSession session;
     private boolean closing;
+    private boolean moved;
 
     SessionLink(
             ClientLoop clientLoop,
             Channel channel,
             ClientListener listener,
             InetAddress clientAddress,
+            Function<EventLoop, ClientLoop> shardFinder,
             Consumer<SessionLink> closeHandler) {
 
         this.clientLoop = clientLoop;
         this.listener = listener;
         this.clientAddress = clientAddress;
-        this.closeHandler = closeHandler;
+        this.shardFinder = shardFinder;
+        this.closeHandler = () -> closeHandler.accept(this);
         socket = new ClientSocket(clientLoop, channel, this);
+    }
+
+    private SessionLink(ClientLoop clientLoop, SessionLink previous) {
+        this.clientLoop = clientLoop;
+        listener = previous.listener;
+        clientAddress = previous.clientAddress;
+        shardFinder = previous.shardFinder;
+        closeHandler = previous.closeHandler;
+        certificateSubject = previous.certificateSubject;
+        socket = new ClientSocket(clientLoop, previous.socket, this);
     }
 
     void openSession(Function<ClientConnection, ClientSession> sessionFactory) {
@@ -119,6 +137,22 @@ final class SessionLink implements ClientConnection {
         clientLoop.runOnNetworkLoop(socket::closeAfterResponses);
     }
 
+    /** Also a socket that has closed meanwhile moves, so that the new session gets its requests and then the close. */
+    @Override
+    public void moveToLoop(
+            EventLoop loop, Function<ClientConnection, ClientSession> sessionFactory, List<ByteBuffer> heldFrames) {
+        Invariants.checkState(clientLoop.isStateLoop(), "a connection on a network thread cannot move");
+        closing = true;
+        moved = true;
+        socket.detachChannel(() -> loop.execute(() -> {
+            SessionLink successor = new SessionLink(shardFinder.apply(loop), this);
+            successor.openSession(sessionFactory);
+            heldFrames.forEach(
+                    frame -> successor.getSession().decodeRequest(frame).run());
+            successor.socket.updateFlowControl();
+        }));
+    }
+
     void setCertificateSubject(@Nullable String subject) {
         certificateSubject = subject;
     }
@@ -132,8 +166,10 @@ final class SessionLink implements ClientConnection {
     }
 
     void handleClose() {
-        closing = true;
-        closeHandler.accept(this);
-        getSession().handleClose();
+        if (!moved) {
+            closing = true;
+            closeHandler.run();
+            getSession().handleClose();
+        }
     }
 }

@@ -24,6 +24,12 @@ interface SocketIo {
     /** Closes the socket without waiting for unsent bytes. */
     void closeSocket();
 
+    /** Takes the socket, which has no unsent bytes, off its loop. No event follows {@code onDetached}, which can run inside the call. */
+    void detachSocket(Runnable onDetached);
+
+    /** Returns the detached socket for {@code target}, not yet registered. If it has closed, registering reports that. Call on that loop. */
+    SocketIo attachSocket(ClientLoop target, Listener newListener);
+
     /** The events of the socket. */
     interface Listener extends Prefetchable {
         /** Returns how many bytes the next read may take. */

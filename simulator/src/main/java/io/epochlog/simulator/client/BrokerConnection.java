@@ -1,17 +1,17 @@
 package io.epochlog.simulator.client;
 
-import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.InProcessConnection;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.runtime.Timer;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.testkit.Simulation;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A simulated client's connection to one broker process, carrying Kafka's wire format. Requests that were sent before
  * the client gave up still arrive, possibly after their retries.
  */
-final class BrokerConnection implements ClientConnection {
+final class BrokerConnection extends InProcessConnection {
     /** The published {@code request.timeout.ms}. */
     private static final long REQUEST_TIMEOUT_MS = 2_000;
 
@@ -28,21 +28,20 @@ final class BrokerConnection implements ClientConnection {
     private final SimulatedBroker broker;
     private final LongSupplier delayNanos;
     private final Runnable closeListener;
-    private final ClientSession session;
     private final Deque<Call> callsAtBroker = new ArrayDeque<>();
     private final Deque<Call> callsAtClient = new ArrayDeque<>();
     private long lastArrivalNanos;
     private long lastReturnNanos;
     private int nextCorrelationId;
     private boolean closedAtClient;
-    private boolean closedAtBroker;
 
     BrokerConnection(Simulation simulation, SimulatedBroker broker, LongSupplier delayNanos, Runnable closeListener) {
+        super(broker.runtime().loop());
         this.closeListener = closeListener;
         this.simulation = simulation;
         this.broker = broker;
         this.delayNanos = delayNanos;
-        session = broker.node().openSession(this);
+        openSession(broker.node()::openSession);
     }
 
     boolean isClosed() {
@@ -57,10 +56,10 @@ final class BrokerConnection implements ClientConnection {
         EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, "simulator", nextCorrelationId++);
         Call call = new Call(encoded.decoder(), handler, simulation.scheduleMs(REQUEST_TIMEOUT_MS, this::abort));
         callsAtClient.add(call);
-        deliverToBroker(() -> {
+        deliverToBroker(session -> {
             callsAtBroker.add(call);
             handler.inspectArrival(broker);
-            handleRequest(encoded.payload());
+            dispatchRequest(session, encoded.payload());
         });
     }
 
@@ -74,7 +73,7 @@ final class BrokerConnection implements ClientConnection {
         if (!closedAtClient) {
             closedAtClient = true;
             closeListener.run();
-            deliverToBroker(this::close);
+            deliverToBroker(_ -> close());
             while (!callsAtClient.isEmpty()) {
                 completeCall(null);
             }
@@ -82,42 +81,30 @@ final class BrokerConnection implements ClientConnection {
     }
 
     @Override
-    public InetAddress getClientAddress() {
-        return InetAddress.getLoopbackAddress();
-    }
-
-    @Override
     public void send(ResponseFrame frame) {
-        if (closedAtBroker) {
+        if (isClosing()) {
             return;
         }
         Call call = callsAtBroker.removeFirst();
-        ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
-        frame.writeTo(bytes);
-        ApiMessage response = call.decoder().decodeResponse(bytes.flip().position(Integer.BYTES));
+
+        ApiMessage response = call.decoder().decodeResponse(serializeResponse(frame));
         // Right after this step, so that the checkers have seen what the step committed.
         simulation.scheduleNanos(0, () -> call.handler().inspectResponse(broker, response));
         deliverToClient(() -> completeCall(response));
     }
 
     @Override
-    public void setReadingPaused(boolean paused) {
-        // Requests that were already read may still arrive, and the clients here have few in flight.
-    }
-
-    @Override
     public void close() {
-        if (!closedAtBroker) {
-            closedAtBroker = true;
-            broker.runtime().loop().execute(session::handleClose);
+        if (!isClosing()) {
+            super.close();
             deliverToClient(this::abort);
         }
     }
 
     /** Brokers with an even ID act like those with one core, which reuse the read buffer after each request. */
-    private void handleRequest(ByteBuffer frame) {
-        if (broker.getBrokerId() % 2 == 0 && session.tryHandleInPlace(frame)) {
-            frame.clear().put(new byte[frame.capacity()]);
+    private void dispatchRequest(ClientSession session, ByteBuffer frame) {
+        if (broker.getBrokerId() % 2 == 0) {
+            handleRequest(frame);
         } else {
             session.decodeRequest(frame).run();
         }
@@ -129,13 +116,13 @@ final class BrokerConnection implements ClientConnection {
         call.handler().handleResponse(response);
     }
 
-    private void deliverToBroker(Runnable task) {
+    private void deliverToBroker(Consumer<ClientSession> task) {
         lastArrivalNanos = Math.max(lastArrivalNanos, simulation.getNowNanos() + delayNanos.getAsLong());
         simulation.scheduleNanos(
                 lastArrivalNanos - simulation.getNowNanos(),
-                () -> broker.runtime().loop().execute(() -> {
-                    if (!closedAtBroker) {
-                        task.run();
+                () -> submitInput(session -> {
+                    if (!isClosing()) {
+                        task.accept(session);
                     }
                 }));
     }

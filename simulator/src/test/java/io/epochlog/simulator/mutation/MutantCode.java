@@ -1,18 +1,23 @@
 package io.epochlog.simulator.mutation;
 
+import io.epochlog.kafka.codec.FetchResult;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.Mailbox;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.producer.SequenceCheck;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Deliberately incorrect code that patched production classes call. */
 public final class MutantCode {
@@ -66,5 +71,24 @@ public final class MutantCode {
 
     public static List<OffsetGap> addNoGap(PartitionState state, int epoch) {
         return state.offsetGaps();
+    }
+
+    /** Reads the owner's cache only when the other shard writes its response. */
+    public static Consumer<ByteBuffer> referToRecords(FetchResult source) {
+        return target -> {
+            try {
+                Method writer = FetchResult.class.getDeclaredMethod("writeRecords", ByteBuffer.class);
+                writer.setAccessible(true);
+                writer.invoke(source, target);
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("the records have left the cache", e);
+            }
+        };
+    }
+
+    public static void executeUnlessFull(Mailbox mailbox, Runnable task) {
+        if (!mailbox.isFull()) {
+            mailbox.execute(task);
+        }
     }
 }

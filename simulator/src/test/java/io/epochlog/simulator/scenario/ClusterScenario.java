@@ -47,8 +47,19 @@ final class ClusterScenario extends Scenario {
             List<List<Integer>> assignments,
             NodeSettings settings,
             Map<String, String> topicSettings) {
-        super(1);
+        this(1, 1, brokerCount, assignments, settings, topicSettings);
+    }
+
+    ClusterScenario(
+            long seed,
+            int shardCount,
+            int brokerCount,
+            List<List<Integer>> assignments,
+            NodeSettings settings,
+            Map<String, String> topicSettings) {
+        super(seed);
         cluster = new SimulatedCluster(simulation, brokerCount, settings);
+        cluster.getBrokerIds().forEach(brokerId -> cluster.addShards(brokerId, shardCount));
         checker = new ReplicaChecker(cluster);
         checker.checkAllReplicas();
         cluster.startAllNodes();

@@ -2,15 +2,16 @@ package io.epochlog.simulator.scenario;
 
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientSession;
+import io.epochlog.kafka.connection.InProcessConnection;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,23 +50,21 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** One connection in Kafka's wire format, without retries. A result is a short text: a value or an error's name. */
-final class KafkaTestClient implements ClientConnection {
+final class KafkaTestClient extends InProcessConnection {
     static final String DISCONNECTED = "disconnected";
     private static final String GROUP_ID = "billing";
 
     private final Simulation simulation;
-    private final EventLoop loop;
-    private final ClientSession session;
     private final Deque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final Deque<ByteBuffer> responses = new ArrayDeque<>();
     String clientId = "scenario";
+    boolean readingPaused;
     private int nextCorrelationId;
-    private boolean closed;
 
     KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
+        super(loop);
         this.simulation = simulation;
-        this.loop = loop;
-        session = acceptor.apply(this);
+        openSession(acceptor);
     }
 
     /** Creates a batch whose records have the IDs that the promise checkers expect, and the timestamp 0. */
@@ -85,7 +84,7 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     boolean isClosed() {
-        return closed;
+        return isClosing();
     }
 
     void sendProduce(int partitionIndex, MemoryRecords batch) {
@@ -273,28 +272,14 @@ final class KafkaTestClient implements ClientConnection {
     }
 
     @Override
-    public InetAddress getClientAddress() {
-        return InetAddress.getLoopbackAddress();
-    }
-
-    @Override
     public void send(ResponseFrame frame) {
-        ByteBuffer bytes = ByteBuffer.allocate(frame.getMaxSizeBytes());
-        frame.writeTo(bytes);
-        responses.add(bytes.flip().position(Integer.BYTES));
+
+        responses.add(serializeResponse(frame));
     }
 
     @Override
     public void setReadingPaused(boolean paused) {
-        // A scenario has too few requests in flight to need flow control.
-    }
-
-    @Override
-    public void close() {
-        if (!closed) {
-            closed = true;
-            loop.execute(session::handleClose);
-        }
+        readingPaused = paused;
     }
 
     void sendSoftwareName(String softwareName) {
@@ -305,23 +290,40 @@ final class KafkaTestClient implements ClientConnection {
 
     ApiMessage callApi(ApiMessage request, int version) {
         sendRequest(request, version);
+        return receiveResponse(ApiMessage.class);
+    }
+
+    <T extends ApiMessage> T receiveResponse(Class<T> type) {
         simulation.runUntil(this::hasResponse, Scenario.TIMEOUT_MS);
-        return decoders.removeFirst().decodeResponse(responses.removeFirst());
+        return type.cast(decoders.removeFirst().decodeResponse(responses.removeFirst()));
+    }
+
+    OperatorResponse callOperator(OperatorRequest request) {
+        sendOperatorRequest(request);
+        simulation.runUntil(this::hasResponse, Scenario.TIMEOUT_MS);
+        return OperatorProtocol.decodeResponse(responses.removeFirst(), nextCorrelationId - 1);
+    }
+
+    /** Like {@link #sendRequest}, from a read buffer that is overwritten afterwards. */
+    void sendInPlace(ApiMessage request, int version) {
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, clientId, nextCorrelationId++);
+        decoders.add(encoded.decoder());
+        submitInput(_ -> handleRequest(encoded.payload()));
     }
 
     void sendRequest(ApiMessage request, int version) {
         EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, clientId, nextCorrelationId++);
         decoders.add(encoded.decoder());
-        loop.execute(session.decodeRequest(encoded.payload()));
+        submitDecodedRequest(encoded.payload());
     }
 
     /** The response is not decoded, so no later one can be received. */
     void sendOperatorRequest(OperatorRequest request) {
-        loop.execute(session.decodeRequest(OperatorProtocol.encodeRequest(request, "scenario", nextCorrelationId++)));
+        submitDecodedRequest(OperatorProtocol.encodeRequest(request, "scenario", nextCorrelationId++));
     }
 
     <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
-        simulation.runUntil(() -> hasResponse() || closed, Scenario.TIMEOUT_MS);
+        simulation.runUntil(() -> hasResponse() || isClosing(), Scenario.TIMEOUT_MS);
         if (!hasResponse()) {
             return DISCONNECTED;
         }

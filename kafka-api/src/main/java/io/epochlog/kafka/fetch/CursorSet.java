@@ -1,9 +1,9 @@
 package io.epochlog.kafka.fetch;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.metadata.SecurityImage;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.runtime.Prefetchable;
 import java.util.ArrayList;
@@ -11,16 +11,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cursors of one connection, and its fetch session (KIP-227) if the client has opened one. A full request reuses the
+ * The cursors of one connection on one shard. A full request reuses the
  * cursors that it names. An incremental request costs time only for the <em>pending</em> cursors: those that it names,
  * and those whose result may have changed. Confined to the state thread.
  */
-final class FetchSession implements Prefetchable {
-    private static final int NO_SESSION_ID = 0;
+final class CursorSet implements Prefetchable {
 
     /** The heap that a cursor takes, with its index entry and its subscription. */
     private static final int CURSOR_BYTES = 256;
@@ -42,18 +40,10 @@ final class FetchSession implements Prefetchable {
             new TreeMap<>(Comparator.comparingInt(CursorKey::partitionIndex).thenComparing(CursorKey::topicKey));
     private int scanIndex;
     private long sizeBytes;
-    private int sessionId;
-    private int nextEpoch;
-    private boolean usesTopicIds;
-
-    /** The users and ACLs under which the session's partitions were authorized. */
-    private @Nullable SecurityImage security;
-
-    private boolean incremental;
 
     private record CursorKey(TopicKey topicKey, int partitionIndex) {}
 
-    FetchSession(BrokerContext context, FetchCursor.Listener listener) {
+    CursorSet(BrokerContext context, FetchCursor.Listener listener) {
         this.context = context;
         this.listener = listener;
     }
@@ -69,50 +59,39 @@ final class FetchSession implements Prefetchable {
         return sum;
     }
 
-    int getSessionId() {
-        return sessionId;
-    }
-
-    /** Returns whether the response to the current request omits the partitions without news. */
-    boolean isIncremental() {
-        return incremental;
-    }
-
     /** Returns a live view, which for a full request has all cursors in request order. */
     List<FetchCursor> getPendingCursors() {
         return pendingCursors;
     }
 
-    /**
-     * The {@code AccessGate} sees only the partitions that a request names, so a session ends when users or ACLs change.
-     * The client then names all partitions again.
-     */
-    boolean needsAuthorization() {
-        return incremental && !context.getImage().getSecurity().equals(security);
+    int getCursorCount() {
+        return cursors.size();
     }
 
-    /** Updates the cursors, or returns the error that makes the client send a full request. */
-    Errors applyRequest(FetchRequestReader request) {
-        int epoch = request.getSessionEpoch();
-        incremental = epoch > 0;
-        if (!incremental) {
-            sessionId = epoch == 0 ? context.runtime().random().nextInt(1, Integer.MAX_VALUE) : NO_SESSION_ID;
-            security = context.getImage().getSecurity();
-            usesTopicIds = request.usesTopicIds();
-            replaceCursors(request);
-        } else if (sessionId == NO_SESSION_ID || sessionId != request.getSessionId() || needsAuthorization()) {
-            return Errors.FETCH_SESSION_ID_NOT_FOUND;
-        } else if (epoch != nextEpoch) {
-            return Errors.INVALID_FETCH_SESSION_EPOCH;
-        } else if (usesTopicIds != request.usesTopicIds()) {
-            // The response could not name the existing cursors' topics, and the client would ignore their records.
-            return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
-        } else {
-            updateCursors(request);
-            removeForgottenCursors(request);
+    /** Returns whether each partition of {@code request} has a cursor here, and rewinds it. */
+    boolean containsAll(FetchRequestReader request) {
+        boolean found = true;
+        int startIndex = scanIndex;
+        while (found && request.readNextTopic()) {
+            while (found && request.readNextPartition()) {
+                found = findCursor(request) != null;
+            }
         }
-        nextEpoch = epoch == Integer.MAX_VALUE ? 1 : epoch + 1;
-        return Errors.NONE;
+        scanIndex = startIndex;
+        request.rewindTopics();
+        return found;
+    }
+
+    /** {@code ownerIndexes} has the shard of each partition of {@code request}, or is null if this one has all. */
+    void applyRequest(FetchRequestReader request, int @Nullable [] ownerIndexes) {
+        if (request.getSessionEpoch() <= 0) {
+            replaceCursors(request, ownerIndexes);
+            return;
+        }
+        boolean moved = updateCursors(request, ownerIndexes);
+        if (removeForgottenCursors(request) || moved) {
+            pendingCursors.removeIf(cursor -> !cursor.pending);
+        }
     }
 
     void markPending(FetchCursor cursor) {
@@ -122,24 +101,26 @@ final class FetchSession implements Prefetchable {
         }
     }
 
-    /** Returns whether the request must not wait, so that {@link #completeRequest} frees its cursors. */
+    /** Returns whether the request must not wait, so that its cursors are freed. */
     boolean isFarOverBudget() {
         MemoryAccount account = context.budget().cursors();
         return sizeBytes > SMALL_SESSION_BYTES
                 && account.getUsedBytes() > MAX_BUDGET_MULTIPLE * account.getLimitBytes();
     }
 
-    /** Called once the results are complete. Ends the session if it is too large to outlive the request. */
-    void completeRequest() {
-        if (sizeBytes > SMALL_SESSION_BYTES
+    /** Returns whether the cursors must not outlive the request. */
+    boolean isTooLarge() {
+        return sizeBytes > SMALL_SESSION_BYTES
                 && (context.budget().cursors().getFreeBytes() < 0
-                        || cursors.size() > context.settings().maxRequestEntries())) {
-            closeSession();
-            return;
-        }
+                        || cursors.size() > context.settings().maxRequestEntries());
+    }
+
+    /** Called once the response has the results. */
+    void completeRequest() {
         int keptCount = 0;
         for (int index = 0; index < pendingCursors.size(); index++) {
             FetchCursor cursor = pendingCursors.get(index);
+            cursor.reportDue = false;
             cursor.pending = !cursor.isIdle();
             if (cursor.pending) {
                 pendingCursors.set(keptCount++, cursor);
@@ -150,9 +131,7 @@ final class FetchSession implements Prefetchable {
         }
     }
 
-    /** Removes all cursors. The next full request starts anew. */
-    void closeSession() {
-        sessionId = NO_SESSION_ID;
+    void removeCursors() {
         cursors.forEach(FetchCursor::cancelSubscription);
         cursors = new ArrayList<>();
         pendingCursors = new ArrayList<>();
@@ -160,11 +139,11 @@ final class FetchSession implements Prefetchable {
         addSizeBytes(-sizeBytes);
     }
 
-    private void replaceCursors(FetchRequestReader request) {
+    private void replaceCursors(FetchRequestReader request, int @Nullable [] ownerIndexes) {
         while (!pendingCursors.isEmpty()) {
             pendingCursors.removeLast().pending = false;
         }
-        updateCursors(request);
+        updateCursors(request, ownerIndexes);
         for (int index = cursors.size() - 1; cursors.size() > pendingCursors.size(); index--) {
             if (!cursors.get(index).pending) {
                 removeCursor(cursors.get(index));
@@ -172,20 +151,29 @@ final class FetchSession implements Prefetchable {
         }
     }
 
-    private void updateCursors(FetchRequestReader request) {
-        while (request.readNextTopic()) {
-            while (request.readNextPartition()) {
+    /** Returns whether it has removed a cursor, because its partition has another owner now. */
+    @CanIgnoreReturnValue
+    private boolean updateCursors(FetchRequestReader request, int @Nullable [] ownerIndexes) {
+        boolean removed = false;
+        for (int entryIndex = 0; request.readNextTopic(); ) {
+            for (; request.readNextPartition(); entryIndex++) {
                 FetchCursor cursor = findCursor(request);
-                if (cursor == null) {
-                    cursor = addCursor(request.getTopicKey(), request.getPartitionIndex());
+                if (ownerIndexes == null
+                        || ownerIndexes[entryIndex] == context.shards().getOwnIndex()) {
+                    cursor = cursor != null ? cursor : addCursor(request.getTopicKey(), request.getPartitionIndex());
+                    cursor.updatePosition(request, entryIndex);
+                    markPending(cursor);
+                } else if (cursor != null) {
+                    removeCursor(cursor);
+                    removed = true;
                 }
-                cursor.updatePosition(request);
-                markPending(cursor);
             }
         }
+        return removed;
     }
 
-    private void removeForgottenCursors(FetchRequestReader request) {
+    /** Returns whether there were any. */
+    private boolean removeForgottenCursors(FetchRequestReader request) {
         int previousCount = cursors.size();
         request.beginForgottenTopics();
         while (request.readNextTopic()) {
@@ -196,9 +184,7 @@ final class FetchSession implements Prefetchable {
                 }
             }
         }
-        if (cursors.size() < previousCount) {
-            pendingCursors.removeIf(cursor -> !cursor.pending);
-        }
+        return cursors.size() < previousCount;
     }
 
     private @Nullable FetchCursor findCursor(FetchRequestReader request) {
