@@ -9,6 +9,7 @@ import io.epochlog.controller.publish.*;
 import io.epochlog.controller.protocol.*;
 import io.epochlog.controller.state.*;
 import io.epochlog.metadata.*;
+import io.epochlog.metadata.disk.*;
 import io.epochlog.metadata.control.*;
 import io.epochlog.runtime.*;
 import io.epochlog.runtime.FeatureVersion;
@@ -58,7 +59,7 @@ public final class ControlPlaneBenchmark {
         ExitEvidence exits = new ExitEvidence();
         detector = new FailureDetector(runtime, ControllerSettings.DEFAULTS.failureDetection(), () -> state, exits, () -> {});
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
-        Reassignments reassignments = new Reassignments(metrics, elections);
+        Reassignments reassignments = new Reassignments(metrics, elections, _ -> false);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(metrics, 64, elections, new RecoveryElections(elections), reassignments, detector, firstOffsets);

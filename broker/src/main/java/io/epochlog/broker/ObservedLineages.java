@@ -4,17 +4,19 @@ import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.metadata.PackedPartitions;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.PersistentByteArrays;
+import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.codec.VarintList;
 import io.epochlog.runtime.codec.WireReader;
 import io.epochlog.runtime.codec.WireWriter;
 import io.epochlog.runtime.node.NodeRuntime;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +27,6 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,19 +41,24 @@ final class ObservedLineages {
     static final int MAX_ENTRY_COUNT = 10_000_000;
 
     private static final int GUARANTEED_ENTRIES_PER_PARTITION = 2;
+    private static final int VALUES_PER_ENTRY = 3;
     private static final int PARTITIONS_PER_BATCH = 1_000;
     private static final long WARNING_INTERVAL_MS = 60_000;
     private static final Logger LOG = LoggerFactory.getLogger(ObservedLineages.class);
     private static final Codec<Content> CODEC = Codec.deriveFrom(Content.class);
-    private static final Codec<LineageEntry> ENTRY_CODEC = Codec.deriveFrom(LineageEntry.class);
 
     private final EventLoop stateLoop;
     private final EventLoop decoderLoop;
     private final int maxEntryCount;
     private final Metrics.Counter dropCounter;
-    private final BackgroundFile<Content> file;
+    private final BackgroundFile<List<EncodedEntries>> file;
     /** Each element is empty, or one partition's encoded entries in epoch order. */
-    private final SortedMap<UUID, PersistentByteArrays> entriesByTopicId = new TreeMap<>();
+    private final SortedMap<UUID, PersistentByteArrays.Builder> entriesByTopicId = new TreeMap<>();
+
+    /** The entries of the partition that is being updated. */
+    private final VarintList values = new VarintList();
+
+    private final PartitionView previousState = new PartitionView();
 
     private int entryCount;
     private long nextWarningMs = Long.MIN_VALUE;
@@ -67,18 +72,18 @@ final class ObservedLineages {
                 .createCounter(
                         "metadata_lineage_drops_total",
                         "Epoch starts that this broker did not keep for a recovery of the metadata.");
-        file = new BackgroundFile<>(runtime, decoderLoop, "lineages", CODEC, this::captureContent);
+        file = new BackgroundFile<>(runtime, decoderLoop, "lineages", new BatchCodec(), this::captureContent);
         file.readContent(
-                content -> content.entriesByPartition()
-                        .forEach((partitionId, entries) -> putEntries(partitionId, 0, entries)),
-                "a metadata recovery will use the other brokers' copies");
+                batch -> batch.forEach(this::restoreEntries), "a metadata recovery will use the other brokers' copies");
     }
 
     /** Call on the state thread, where {@code callback} receives the entries after all updates published so far. */
     void requestEntries(Consumer<Map<PartitionId, List<LineageEntry>>> callback) {
         decoderLoop.execute(() -> {
             Map<PartitionId, List<LineageEntry>> entries = new TreeMap<>();
-            captureContent().forEach(content -> entries.putAll(content.entriesByPartition()));
+            for (List<EncodedEntries> batch : captureContent()) {
+                entries.putAll(CODEC.decode(new BatchCodec().encode(batch)).entriesByPartition());
+            }
             stateLoop.execute(() -> callback.accept(entries));
         });
     }
@@ -90,9 +95,9 @@ final class ObservedLineages {
             return;
         }
         boolean topicsRemoved = false;
-        for (MetadataRecord record : update.records()) {
-            if (record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state)) {
-                applyPartition(update, partitionId, state);
+        for (MetadataRecord record : PackedPartitions.packRecords(update.records())) {
+            if (record instanceof MetadataRecord.PutPartitions put) {
+                applyPartitions(update, put);
             }
             topicsRemoved |=
                     record instanceof MetadataRecord.RemoveTopic || record instanceof MetadataRecord.RetireTopicIds;
@@ -105,34 +110,54 @@ final class ObservedLineages {
         }
     }
 
-    private void applyPartition(MetadataUpdate update, PartitionId partitionId, PartitionState state) {
-        List<LineageEntry> previousEntries = decodeEntries(getTopicEntries(partitionId), partitionId.index());
-        List<LineageEntry> entries = new ArrayList<>();
-        if (!update.image().areAllReplicasInSync(state)) {
-            entries.addAll(previousEntries);
-            addLastStart(entries, partitionId, update.previousImage().findPartition(partitionId));
-            addLastStart(entries, partitionId, state);
-        }
-        if (!entries.equals(previousEntries)) {
-            putEntries(partitionId, previousEntries.size(), entries);
-            file.scheduleWrite();
+    private void applyPartitions(MetadataUpdate update, MetadataRecord.PutPartitions put) {
+        Topic previousTopic = update.previousImage().findTopic(put.topicId());
+        PersistentByteArrays.Builder topicEntries = getTopicEntries(put.topicId());
+        for (PackedPartitions cursor = PackedPartitions.openCursor(put); cursor.advanceCursor(); ) {
+            int index = cursor.getPartitionIndex();
+            PartitionView state = cursor.decodeView();
+            byte[] previousBytes = topicEntries.getElement(index);
+            values.decodeBytes(previousBytes, 0, previousBytes.length);
+            int previousCount = countEntries();
+            boolean changed;
+            if (state.areAllReplicasInSync(update.image())) {
+                changed = previousCount > 0;
+                values.removeRange(0, values.getSize());
+            } else {
+                changed = previousState.wrapPartition(previousTopic, index)
+                        && addLastStart(put.topicId(), index, previousState);
+                changed |= addLastStart(put.topicId(), index, state);
+            }
+            if (changed) {
+                topicEntries.setElement(index, values.encodeBytes());
+                entryCount += countEntries() - previousCount;
+                file.scheduleWrite();
+            }
         }
     }
 
-    /** At a limit, the new entry replaces the oldest one that is not guaranteed. */
-    private void addLastStart(List<LineageEntry> entries, PartitionId partitionId, @Nullable PartitionState state) {
-        LineageEntry start = state == null ? null : state.lastStart();
-        if (start == null || (!entries.isEmpty() && entries.getLast().epoch() >= start.epoch())) {
-            return;
+    /** Returns whether {@link #values} changed. At a limit, the new entry replaces the oldest one that is not guaranteed. */
+    private boolean addLastStart(UUID topicId, int partitionIndex, PartitionView state) {
+        LineageEntry start = state.findLastStart();
+        if (start == null
+                || (values.getSize() > 0 && values.getInt(values.getSize() - VALUES_PER_ENTRY) >= start.epoch())) {
+            return false;
         }
-        entries.add(start);
-        if (entries.size() > MAX_ENTRIES_PER_PARTITION
-                || (entries.size() > GUARANTEED_ENTRIES_PER_PARTITION + 1 && entryCount >= maxEntryCount)) {
-            reportDrop(partitionId, entries.remove(GUARANTEED_ENTRIES_PER_PARTITION));
+        values.addValue(start.epoch()).addValue(start.startOffset()).addValue(start.parentEpoch());
+        if (countEntries() > MAX_ENTRIES_PER_PARTITION
+                || (countEntries() > GUARANTEED_ENTRIES_PER_PARTITION + 1 && entryCount >= maxEntryCount)) {
+            int droppedIndex = GUARANTEED_ENTRIES_PER_PARTITION * VALUES_PER_ENTRY;
+            reportDrop(new PartitionId(topicId, partitionIndex), values.getInt(droppedIndex));
+            values.removeRange(droppedIndex, droppedIndex + VALUES_PER_ENTRY);
         }
+        return true;
     }
 
-    private void reportDrop(PartitionId partitionId, LineageEntry entry) {
+    private int countEntries() {
+        return values.getSize() / VALUES_PER_ENTRY;
+    }
+
+    private void reportDrop(PartitionId partitionId, int epoch) {
         dropCounter.increment();
         if (decoderLoop.getMonotonicMs() >= nextWarningMs) {
             nextWarningMs = decoderLoop.getMonotonicMs() + WARNING_INTERVAL_MS;
@@ -140,7 +165,7 @@ final class ObservedLineages {
                     "Dropping the start of epoch={} of partition={} at entryCount={}; the limits are {} for each partition"
                             + " and {} in all. After a loss of all controllers, a forced election could quarantine committed"
                             + " records; restore or reassign the replicas that are out of sync",
-                    entry.epoch(),
+                    epoch,
                     partitionId,
                     entryCount,
                     MAX_ENTRIES_PER_PARTITION,
@@ -148,59 +173,84 @@ final class ObservedLineages {
         }
     }
 
-    private PersistentByteArrays getTopicEntries(PartitionId partitionId) {
-        return entriesByTopicId.getOrDefault(partitionId.topicId(), PersistentByteArrays.EMPTY);
+    private PersistentByteArrays.Builder getTopicEntries(UUID topicId) {
+        return entriesByTopicId.computeIfAbsent(
+                topicId, _ -> new PersistentByteArrays.Builder(PersistentByteArrays.EMPTY));
     }
 
-    private void putEntries(PartitionId partitionId, int previousCount, List<LineageEntry> entries) {
-        WireWriter writer = new WireWriter(32);
-        entries.forEach(entry -> ENTRY_CODEC.write(writer, entry));
-        byte[] bytes = new byte[writer.getSize()];
-        writer.toBuffer().get(bytes);
-        entriesByTopicId.put(
-                partitionId.topicId(), getTopicEntries(partitionId).withElement(partitionId.index(), bytes));
-        entryCount += entries.size() - previousCount;
+    private void restoreEntries(EncodedEntries entries) {
+        getTopicEntries(entries.partitionId().topicId())
+                .setElement(entries.partitionId().index(), entries.bytes());
+        entryCount += countEncodedEntries(entries.bytes());
     }
 
     private void removeTopic(UUID topicId) {
-        entryCount -= streamPartitions(topicId, Objects.requireNonNull(entriesByTopicId.remove(topicId)))
-                .mapToInt(partition -> partition.getValue().size())
-                .sum();
+        PersistentByteArrays.Builder topicEntries = Objects.requireNonNull(entriesByTopicId.remove(topicId));
+        for (int index = 0; index < topicEntries.getLength(); index++) {
+            entryCount -= countEncodedEntries(topicEntries.getElement(index));
+        }
         file.scheduleWrite();
     }
 
-    /** Any thread may iterate over the result, which decodes one batch of partitions at a time. */
-    private Iterable<Content> captureContent() {
-        SortedMap<UUID, PersistentByteArrays> topics = new TreeMap<>(entriesByTopicId);
+    /** Any thread may iterate over the result, which holds one batch of partitions at a time. */
+    private Iterable<List<EncodedEntries>> captureContent() {
+        SortedMap<UUID, PersistentByteArrays> topics = new TreeMap<>();
+        entriesByTopicId.forEach((topicId, entries) -> topics.put(topicId, entries.createArrays()));
         return () -> topics.entrySet().stream()
-                .flatMap(topic -> streamPartitions(topic.getKey(), topic.getValue()))
+                .flatMap(topic -> IntStream.range(0, topic.getValue().getLength())
+                        .filter(index -> topic.getValue().getElement(index).length > 0)
+                        .mapToObj(index -> new EncodedEntries(
+                                new PartitionId(topic.getKey(), index),
+                                topic.getValue().getElement(index))))
                 .gather(Gatherers.windowFixed(PARTITIONS_PER_BATCH))
-                .map(ObservedLineages::createContent)
                 .iterator();
     }
 
-    private static Content createContent(List<Map.Entry<PartitionId, List<LineageEntry>>> partitions) {
-        Map<PartitionId, List<LineageEntry>> entries = new TreeMap<>();
-        partitions.forEach(partition -> entries.put(partition.getKey(), partition.getValue()));
-        return new Content(entries);
+    private static int countEncodedEntries(byte[] bytes) {
+        return VarintList.countValues(bytes) / VALUES_PER_ENTRY;
     }
 
-    private static Stream<Map.Entry<PartitionId, List<LineageEntry>>> streamPartitions(
-            UUID topicId, PersistentByteArrays topicEntries) {
-        return IntStream.range(0, topicEntries.getLength())
-                .filter(index -> topicEntries.getElement(index).length > 0)
-                .mapToObj(index -> Map.entry(new PartitionId(topicId, index), decodeEntries(topicEntries, index)));
-    }
-
-    private static List<LineageEntry> decodeEntries(PersistentByteArrays topicEntries, int partitionIndex) {
-        WireReader reader = new WireReader(ByteBuffer.wrap(topicEntries.getElement(partitionIndex)));
-        List<LineageEntry> entries = new ArrayList<>();
-        while (reader.hasRemaining()) {
-            entries.add(ENTRY_CODEC.read(reader));
-        }
-        return entries;
-    }
-
-    /** One record of the file. */
+    /** The format of one record of the file. */
     record Content(Map<PartitionId, List<LineageEntry>> entriesByPartition) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record EncodedEntries(PartitionId partitionId, byte[] bytes) {}
+
+    /** Reads and writes {@link Content} without objects for the entries. After a rack's failure, all partitions are written each second. */
+    private static final class BatchCodec implements Codec<List<EncodedEntries>> {
+        @Override
+        public void write(WireWriter writer, List<EncodedEntries> batch) {
+            writer.writeLong(batch.size());
+            UUID topicId = null;
+            byte[] encodedId = {};
+            for (EncodedEntries entries : batch) {
+                if (!entries.partitionId().topicId().equals(topicId)) {
+                    topicId = entries.partitionId().topicId();
+                    encodedId = new VarintList()
+                            .addValue(topicId.getMostSignificantBits())
+                            .addValue(topicId.getLeastSignificantBits())
+                            .encodeBytes();
+                }
+                writer.writeEncoded(encodedId)
+                        .writeLong(entries.partitionId().index())
+                        .writeLong(countEncodedEntries(entries.bytes()))
+                        .writeEncoded(entries.bytes());
+            }
+        }
+
+        @Override
+        public List<EncodedEntries> read(WireReader reader) {
+            List<EncodedEntries> batch = new ArrayList<>();
+            for (int partitionCount = reader.readCount(); partitionCount > 0; partitionCount--) {
+                PartitionId partitionId =
+                        new PartitionId(new UUID(reader.readLong(), reader.readLong()), reader.readInt());
+                VarintList entryValues = new VarintList();
+                for (int valueCount = VALUES_PER_ENTRY * reader.readCount(); valueCount > 0; valueCount--) {
+                    entryValues.addValue(reader.readLong());
+                }
+                batch.add(new EncodedEntries(partitionId, entryValues.encodeBytes()));
+            }
+            return batch;
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.metadata;
 
 import io.epochlog.runtime.codec.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One registration of a broker (R2). Incarnation numbers are positive and increase with each registration.
@@ -21,6 +22,20 @@ public record BrokerIncarnation(
     /** R16: returns whether this ISR member is from recovered metadata, or from metadata that may have been rolled back. */
     public boolean mayBeOutdated() {
         return invalid || Generations.isRecoveredIncarnation(incarnation);
+    }
+
+    /** The generated methods go through method handles, which are slow until the optimizing compiler has inlined them. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof BrokerIncarnation that
+                && brokerId == that.brokerId
+                && incarnation == that.incarnation
+                && invalid == that.invalid;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * brokerId + Long.hashCode(incarnation)) + Boolean.hashCode(invalid);
     }
 
     @Override

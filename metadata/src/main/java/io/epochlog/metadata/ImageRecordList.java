@@ -17,15 +17,23 @@ final class ImageRecordList extends AbstractList<MetadataRecord> implements Rand
     /** The index of each topic's PutTopic record, followed by that of the first trailing record. */
     private final int[] startIndexes;
 
-    ImageRecordList(List<MetadataRecord> leadingRecords, List<Topic> topics, List<MetadataRecord> trailingRecords) {
+    private final int partitionsPerRecord;
+
+    ImageRecordList(
+            List<MetadataRecord> leadingRecords,
+            List<Topic> topics,
+            List<MetadataRecord> trailingRecords,
+            boolean packed) {
+        partitionsPerRecord = packed ? MetadataImage.PARTITIONS_PER_PACKED_RECORD : 1;
         this.trailingRecords = trailingRecords;
         this.leadingRecords = leadingRecords;
         this.topics = topics;
         startIndexes = new int[topics.size() + 1];
         startIndexes[0] = leadingRecords.size();
         for (int index = 0; index < topics.size(); index++) {
-            startIndexes[index + 1] =
-                    startIndexes[index] + 1 + topics.get(index).partitions().size();
+            startIndexes[index + 1] = startIndexes[index]
+                    + 1
+                    + Math.ceilDiv(topics.get(index).partitions().size(), partitionsPerRecord);
         }
     }
 
@@ -50,7 +58,11 @@ final class ImageRecordList extends AbstractList<MetadataRecord> implements Rand
         }
         int topicIndex = -searchResult - 2;
         Topic topic = topics.get(topicIndex);
-        int partitionIndex = index - startIndexes[topicIndex] - 1;
+        int partitionIndex = (index - startIndexes[topicIndex] - 1) * partitionsPerRecord;
+        if (partitionsPerRecord > 1) {
+            return PackedPartitions.packRange(
+                    topic, partitionIndex, Math.min(topic.partitions().size(), partitionIndex + partitionsPerRecord));
+        }
         return new MetadataRecord.PutPartition(
                 new PartitionId(topic.id(), partitionIndex), topic.partitions().get(partitionIndex));
     }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -20,6 +21,7 @@ import org.pcollections.TreePMap;
  */
 public final class MetadataImage {
     public static final long DEFAULT_REASSIGNMENT_THROTTLE = 50 << 20;
+    public static final int PARTITIONS_PER_PACKED_RECORD = 64;
     public static final MetadataImage EMPTY = new MetadataImage(
             0,
             null,
@@ -319,10 +321,10 @@ public final class MetadataImage {
                 case MetadataRecord.RetireTopicNames names ->
                     newDeletedTopics =
                             newDeletedTopics.withNames(newDeletedTopics.names().retireNames(names));
-                case MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state) -> {
-                    Topic topic = Objects.requireNonNull(newTopics.get(partitionId.topicId()));
-                    newTopics = newTopics.plus(topic.id(), putPartition(topic, partitionId.index(), state));
-                }
+                case MetadataRecord.PutPartition(PartitionId id, PartitionState state) ->
+                    newTopics = updatePartitions(newTopics, id.topicId(), list -> list.withState(id.index(), state));
+                case MetadataRecord.PutPartitions put ->
+                    newTopics = updatePartitions(newTopics, put.topicId(), list -> list.withStates(put));
             }
         }
         return new MetadataImage(
@@ -343,6 +345,15 @@ public final class MetadataImage {
 
     /** Returns records that rebuild this image from {@link #EMPTY}, as a view that decodes partitions on access. */
     public List<MetadataRecord> toRecords() {
+        return listRecords(/* packed= */ false);
+    }
+
+    /** Like {@link #toRecords}, but with {@link MetadataRecord.PutPartitions}, which needs no decoding. */
+    public List<MetadataRecord> toPackedRecords() {
+        return listRecords(/* packed= */ true);
+    }
+
+    private List<MetadataRecord> listRecords(boolean packed) {
         List<MetadataRecord> records = new ArrayList<>();
         if (clusterId != null) {
             records.add(new MetadataRecord.SetClusterId(clusterId));
@@ -369,7 +380,7 @@ public final class MetadataImage {
         deletedTopics.tombstones().forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
         // Retirements come last, so that an incomplete copy of these records never shows an existing topic as deleted
         // (R12).
-        return new ImageRecordList(records, List.copyOf(topics.values()), deletedTopics.listRetirements());
+        return new ImageRecordList(records, List.copyOf(topics.values()), deletedTopics.listRetirements(), packed);
     }
 
     private static SecurityImage applySecurityRecord(SecurityImage image, MetadataRecord record) {
@@ -393,10 +404,19 @@ public final class MetadataImage {
                 existing == null || record.undeleteState() != null ? record.undeleteState() : existing.undeleteState());
     }
 
-    private static Topic putPartition(Topic topic, int partitionIndex, PartitionState state) {
-        PartitionList partitions = ((PartitionList) topic.partitions()).withState(partitionIndex, state);
-        return new Topic(
-                topic.id(), topic.name(), topic.config(), partitions, topic.firstEpoch(), topic.undeleteState());
+    private static PSortedMap<UUID, Topic> updatePartitions(
+            PSortedMap<UUID, Topic> oldTopics, UUID topicId, UnaryOperator<PartitionList> update) {
+        Topic topic = Objects.requireNonNull(oldTopics.get(topicId));
+        PartitionList partitions = update.apply((PartitionList) topic.partitions());
+        return oldTopics.plus(
+                topicId,
+                new Topic(
+                        topic.id(),
+                        topic.name(),
+                        topic.config(),
+                        partitions,
+                        topic.firstEpoch(),
+                        topic.undeleteState()));
     }
 
     /** The internal topic inherits nothing: retention would delete committed offsets. */

@@ -8,6 +8,7 @@ import io.epochlog.metadata.setting.ClusterSettings;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -53,6 +54,11 @@ public sealed interface MetadataRecord {
     /** Replaces a partition's state, or adds the topic's next partition. */
     @WireTag(6)
     record PutPartition(PartitionId partitionId, PartitionState state) implements MetadataRecord {}
+
+    /** Consecutive {@link PutPartition} records of one topic. {@link PackedPartitions} reads and writes {@code entries}. */
+    @WireTag(680)
+    @Since(4)
+    record PutPartitions(UUID topicId, ByteBuffer entries) implements MetadataRecord {}
 
     /** Replaces a user's verifiers, which are keyed by SASL mechanism name. An empty map deletes the user. */
     @WireTag(20)

@@ -24,15 +24,25 @@ public record MetadataUpdate(
 
     /**
      * Omits the records of partitions that have no replica on {@code brokerId} in the record or the previous image. Those with a
-     * forced election stay, because group coordinators depend on their offset gaps.
+     * forced election stay, because group coordinators depend on their offset gaps. The result has no
+     * {@link MetadataRecord.PutPartitions}.
      */
     public MetadataUpdate restrictToBroker(int brokerId) {
         List<MetadataRecord> keptRecords = new ArrayList<>();
-        for (MetadataRecord record : records) {
-            if (!(record instanceof MetadataRecord.PutPartition put)
-                    || put.state().replicas().contains(brokerId)
-                    || put.state().lastForcedEpoch() >= 0
-                    || wasAssigned(put.partitionId(), brokerId)) {
+        PartitionView previous = new PartitionView();
+        for (MetadataRecord record : PackedPartitions.packRecords(records)) {
+            if (record instanceof MetadataRecord.PutPartitions put) {
+                Topic previousTopic = previousImage.findTopic(put.topicId());
+                for (PackedPartitions cursor = PackedPartitions.openCursor(put); cursor.advanceCursor(); ) {
+                    PartitionView state = cursor.decodeView();
+                    if (state.hasReplica(brokerId)
+                            || state.getLastForcedEpoch() >= 0
+                            || (previous.wrapPartition(previousTopic, cursor.getPartitionIndex())
+                                    && previous.hasReplica(brokerId))) {
+                        keptRecords.add(cursor.createRecord());
+                    }
+                }
+            } else {
                 keptRecords.add(record);
             }
         }
@@ -44,17 +54,17 @@ public record MetadataUpdate(
         return indexes != null && indexes.get(partitionId.index());
     }
 
-    private boolean wasAssigned(PartitionId partitionId, int brokerId) {
-        PartitionState state = previousImage.findPartition(partitionId);
-        return state != null && state.replicas().contains(brokerId);
-    }
-
     private static Map<UUID, BitSet> indexPartitions(List<MetadataRecord> records) {
         Map<UUID, BitSet> indexes = new TreeMap<>();
         for (MetadataRecord record : records) {
             if (record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState _)) {
                 indexes.computeIfAbsent(partitionId.topicId(), _ -> new BitSet())
                         .set(partitionId.index());
+            } else if (record instanceof MetadataRecord.PutPartitions put) {
+                BitSet topicIndexes = indexes.computeIfAbsent(put.topicId(), _ -> new BitSet());
+                for (PackedPartitions cursor = PackedPartitions.openCursor(put); cursor.advanceCursor(); ) {
+                    topicIndexes.set(cursor.getPartitionIndex());
+                }
             }
         }
         return indexes;

@@ -5,8 +5,9 @@ import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
-import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PackedPartitions;
+import io.epochlog.metadata.PartitionView;
+import io.epochlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ record DecodedChange(
         @Nullable List<Delta> deltas,
         boolean raisesLogStart) {
     static DecodedChange createFromImage(MetadataImage publishedImage, MetadataImage image, int brokerId) {
-        MetadataUpdate update = new MetadataUpdate(publishedImage, image, image.toRecords());
+        MetadataUpdate update = new MetadataUpdate(publishedImage, image, image.toPackedRecords());
         return new DecodedChange(update, update.restrictToBroker(brokerId), null, true);
     }
 
@@ -36,8 +37,8 @@ record DecodedChange(
         List<Delta> appliedDeltas = new ArrayList<>();
         for (Delta delta : deltas) {
             if (continuesImage(delta, image)) {
-                List<MetadataRecord> deltaRecords =
-                        RecordList.decodePayload(delta.records().duplicate()).records();
+                List<MetadataRecord> deltaRecords = PackedPartitions.packRecords(
+                        RecordList.decodePayload(delta.records().duplicate()).records());
                 image = image.applyRecords(delta.index(), deltaRecords);
                 records.addAll(deltaRecords);
                 appliedDeltas.add(delta);
@@ -65,11 +66,18 @@ record DecodedChange(
     }
 
     private static boolean hasHigherLogStart(MetadataRecord record, MetadataImage previousImage) {
-        if (!(record instanceof MetadataRecord.PutPartition(PartitionId partitionId, PartitionState state))
-                || state.minLogStartOffset() == 0) {
-            return false;
+        if (record instanceof MetadataRecord.PutPartitions put) {
+            Topic previousTopic = previousImage.findTopic(put.topicId());
+            PartitionView previous = new PartitionView();
+            for (PackedPartitions cursor = PackedPartitions.openCursor(put); cursor.advanceCursor(); ) {
+                long offset = cursor.decodeView().getMinLogStartOffset();
+                if (offset > 0
+                        && (!previous.wrapPartition(previousTopic, cursor.getPartitionIndex())
+                                || offset > previous.getMinLogStartOffset())) {
+                    return true;
+                }
+            }
         }
-        PartitionState previousState = previousImage.findPartition(partitionId);
-        return previousState == null || state.minLogStartOffset() > previousState.minLogStartOffset();
+        return false;
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next log entry. Operations add records, and read the committed state as it will be after the records so far.
@@ -29,6 +30,12 @@ public final class WriteBatch {
     private final long committedBarrier;
     private ControllerState state;
     private int inputCount;
+    private @Nullable CachedPartition lastRead;
+
+    private record CachedPartition(
+            MetadataImage image,
+            PartitionId partitionId,
+            @Nullable PartitionState partition) {}
 
     public WriteBatch(ControllerState committedState) {
         this.committedState = committedState;
@@ -46,7 +53,18 @@ public final class WriteBatch {
 
     /** Returns the state of a partition that exists. */
     public PartitionState getPartition(PartitionId partitionId) {
-        return Objects.requireNonNull(getImage().findPartition(partitionId));
+        return Objects.requireNonNull(findPartition(partitionId));
+    }
+
+    /** An operation reads its partition many times, and each read from the image decodes it. */
+    public @Nullable PartitionState findPartition(PartitionId partitionId) {
+        MetadataImage image = getImage();
+        if (lastRead == null
+                || !lastRead.image().equals(image)
+                || !lastRead.partitionId().equals(partitionId)) {
+            lastRead = new CachedPartition(image, partitionId, image.findPartition(partitionId));
+        }
+        return lastRead.partition();
     }
 
     /** Returns the state of a broker that exists. */
@@ -100,6 +118,7 @@ public final class WriteBatch {
 
     public void putPartition(PartitionId partitionId, PartitionState partition) {
         changeImage(new MetadataRecord.PutPartition(partitionId, partition));
+        lastRead = new CachedPartition(getImage(), partitionId, partition);
     }
 
     /** R16: marks this entry as one that a recovery must not undo. Call before adding the records concerned. */

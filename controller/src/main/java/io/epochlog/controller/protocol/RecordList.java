@@ -2,6 +2,7 @@ package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PackedPartitions;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -26,6 +27,8 @@ public record RecordList(List<MetadataRecord> records) {
     private static final int MIN_COMPRESSED_BYTES = 8 << 10;
 
     private static final int RECORDS_PER_PAYLOAD = 4_096;
+    private static final int PACKED_RECORDS_PER_PAYLOAD =
+            RECORDS_PER_PAYLOAD / MetadataImage.PARTITIONS_PER_PACKED_RECORD;
     private static final int MAX_INFLATED_BYTES = 64 << 20;
     private static final Codec<Payload> PAYLOAD_CODEC = Codec.deriveFrom(Payload.class);
 
@@ -34,7 +37,9 @@ public record RecordList(List<MetadataRecord> records) {
 
     /** Encodes the records in {@code featureVersion}. A version above the first follows the {@link Payload}. */
     public ByteBuffer encodePayload(int featureVersion) {
-        Payload payload = compressRecords(CODEC.encode(this, featureVersion));
+        RecordList list =
+                featureVersion >= FeatureVersion.V4 ? new RecordList(PackedPartitions.packRecords(records)) : this;
+        Payload payload = compressRecords(CODEC.encode(list, featureVersion));
         WireWriter writer = new WireWriter(payload.bytes().remaining() + Long.BYTES);
         PAYLOAD_CODEC.write(writer, payload);
         if (featureVersion > FeatureVersion.V1) {
@@ -45,10 +50,12 @@ public record RecordList(List<MetadataRecord> records) {
 
     /** Returns the payloads that rebuild {@code image}, each of a bounded size. */
     public static List<ByteBuffer> encodeImage(MetadataImage image) {
-        return image.toRecords().stream()
-                .gather(Gatherers.windowFixed(RECORDS_PER_PAYLOAD))
-                .map(records -> new RecordList(records).encodePayload(image.getFeatureVersion()))
-                .toList();
+        boolean packed = image.getFeatureVersion() >= FeatureVersion.V4;
+        return (packed ? image.toPackedRecords() : image.toRecords())
+                .stream()
+                        .gather(Gatherers.windowFixed(packed ? PACKED_RECORDS_PER_PAYLOAD : RECORDS_PER_PAYLOAD))
+                        .map(records -> new RecordList(records).encodePayload(image.getFeatureVersion()))
+                        .toList();
     }
 
     /** Returns a copy that outlives the message of {@code payload}. */

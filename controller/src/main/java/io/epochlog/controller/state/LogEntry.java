@@ -1,6 +1,7 @@
 package io.epochlog.controller.state;
 
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PackedPartitions;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -22,7 +23,10 @@ public record LogEntry(long label, List<ControllerRecord> records) {
     private static final Codec<ControllerRecord> RECORD_CODEC = Codec.deriveFrom(ControllerRecord.class);
 
     public static LogEntry decodeEntry(ByteBuffer bytes) {
-        return CODEC.read(openEntry(bytes));
+        LogEntry entry = CODEC.read(openEntry(bytes));
+        List<ControllerRecord> records = new ArrayList<>();
+        entry.records().forEach(record -> addUnpacked(records, record));
+        return new LogEntry(entry.label(), records);
     }
 
     /** Decodes up to {@code maxRecordCount} records at a time, so that a large snapshot's objects are short-lived. */
@@ -32,7 +36,7 @@ public record LogEntry(long label, List<ControllerRecord> records) {
         for (int remainingCount = reader.readCount(); remainingCount > 0; ) {
             List<ControllerRecord> records = new ArrayList<>();
             for (; remainingCount > 0 && records.size() < maxRecordCount; remainingCount--) {
-                records.add(RECORD_CODEC.read(reader));
+                addUnpacked(records, RECORD_CODEC.read(reader));
             }
             partConsumer.accept(new LogEntry(label, records));
         }
@@ -56,8 +60,42 @@ public record LogEntry(long label, List<ControllerRecord> records) {
     /** {@code featureVersion} is that of the image after this entry, and becomes the entry's format version. */
     public ByteBuffer encodeEntry(int featureVersion) {
         WireWriter writer = new WireWriter(256, featureVersion).writeLong(featureVersion);
-        CODEC.write(writer, this);
+        CODEC.write(writer, featureVersion >= FeatureVersion.V4 ? new LogEntry(label, packRecords()) : this);
         return writer.toBuffer();
+    }
+
+    /** The derived codec takes several times longer for a partition than the packed one. */
+    private List<ControllerRecord> packRecords() {
+        List<ControllerRecord> packedRecords = new ArrayList<>();
+        List<MetadataRecord> changes = new ArrayList<>();
+        for (ControllerRecord record : records) {
+            if (record instanceof ControllerRecord.ChangeImage change) {
+                changes.add(change.record());
+            } else {
+                movePacked(changes, packedRecords);
+                packedRecords.add(record);
+            }
+        }
+        movePacked(changes, packedRecords);
+        return packedRecords;
+    }
+
+    private static void movePacked(List<MetadataRecord> changes, List<ControllerRecord> target) {
+        if (!changes.isEmpty()) {
+            PackedPartitions.packRecords(changes)
+                    .forEach(change -> target.add(new ControllerRecord.ChangeImage(change)));
+            changes.clear();
+        }
+    }
+
+    private static void addUnpacked(List<ControllerRecord> target, ControllerRecord record) {
+        if (record instanceof ControllerRecord.ChangeImage(MetadataRecord.PutPartitions put)) {
+            for (PackedPartitions cursor = PackedPartitions.openCursor(put); cursor.advanceCursor(); ) {
+                target.add(new ControllerRecord.ChangeImage(cursor.createRecord()));
+            }
+        } else {
+            target.add(record);
+        }
     }
 
     public List<MetadataRecord> listImageRecords() {

@@ -2,15 +2,11 @@ package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.connection.BlockListWriter;
-import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -28,11 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class EncodedTopicMetadata {
     private static final int PARTITIONS_PER_BLOCK = 32;
+    private static final int MASK_BIT_COUNT = 61;
     private static final short FIRST_VERSION_WITH_OPERATIONS = 8;
 
     private final short version;
     private final BitSet changedPartitions = new BitSet();
-    private final Set<Integer> changedBrokerIds = new HashSet<>();
+    private long changedBrokerMask;
+
+    /** For each partition, the bits of its replicas. A broker's change then decodes few partitions other than its own. */
+    private long[] replicaMasks = new long[0];
+
     private Block[] blocks = new Block[0];
     private int partitionCount;
     private @Nullable MetadataResponseTopic envelope;
@@ -51,54 +52,57 @@ final class EncodedTopicMetadata {
     }
 
     void markBrokerChanged(int brokerId) {
-        changedBrokerIds.add(brokerId);
+        changedBrokerMask |= computeBrokerBit(brokerId);
         envelope = null;
     }
 
     /** Returns a new object, since a response's collection links its elements. */
     MetadataResponseTopic createResponseTopic(PartitionEncoder encoder, Topic topic) {
         if (envelope == null) {
-            updateBlocks(encoder, topic.partitions());
+            updateBlocks(encoder, topic);
             envelope = createEnvelope(topic);
         }
         return envelope.duplicate();
     }
 
-    private void updateBlocks(PartitionEncoder encoder, List<PartitionState> partitions) {
-        changedPartitions.set(partitionCount, partitions.size());
-        partitionCount = partitions.size();
+    private void updateBlocks(PartitionEncoder encoder, Topic topic) {
+        if (changedBrokerMask != 0) {
+            markPartitionsOfChangedBrokers();
+        }
+        changedPartitions.set(partitionCount, topic.partitions().size());
+        partitionCount = topic.partitions().size();
         blocks = Arrays.copyOf(blocks, Math.ceilDiv(partitionCount, PARTITIONS_PER_BLOCK));
-        for (int index = findNextCandidate(0); index >= 0 && index < partitionCount; ) {
+        replicaMasks =
+                replicaMasks.length < partitionCount ? Arrays.copyOf(replicaMasks, partitionCount) : replicaMasks;
+        PartitionView state = new PartitionView();
+        for (int index = changedPartitions.nextSetBit(0); index >= 0 && index < partitionCount; ) {
             int blockIndex = index / PARTITIONS_PER_BLOCK;
-            blocks[blockIndex] = encodeBlock(encoder, partitions, blockIndex);
-            index = findNextCandidate((blockIndex + 1) * PARTITIONS_PER_BLOCK);
+            blocks[blockIndex] = encodeBlock(encoder, state, topic, blockIndex);
+            index = changedPartitions.nextSetBit((blockIndex + 1) * PARTITIONS_PER_BLOCK);
         }
         changedPartitions.clear();
-        changedBrokerIds.clear();
     }
 
-    /** Returns the first partition from {@code firstIndex} on whose entry may have changed, or -1. */
-    private int findNextCandidate(int firstIndex) {
-        return changedBrokerIds.isEmpty() ? changedPartitions.nextSetBit(firstIndex) : firstIndex;
-    }
-
-    /** Returns null if the entry is current. Reads {@code partitions} at most once, since each read decodes a state. */
-    private @Nullable PartitionState findChangedState(List<PartitionState> partitions, int index) {
-        if (changedPartitions.get(index)) {
-            return partitions.get(index);
+    private void markPartitionsOfChangedBrokers() {
+        for (int index = 0; index < partitionCount; index++) {
+            if ((replicaMasks[index] & changedBrokerMask) != 0) {
+                changedPartitions.set(index);
+            }
         }
-        PartitionState state = changedBrokerIds.isEmpty() ? null : partitions.get(index);
-        return state == null || Collections.disjoint(changedBrokerIds, state.replicas()) ? null : state;
+        changedBrokerMask = 0;
     }
 
-    private Block encodeBlock(PartitionEncoder encoder, List<PartitionState> partitions, int blockIndex) {
+    private Block encodeBlock(PartitionEncoder encoder, PartitionView state, Topic topic, int blockIndex) {
         int firstIndex = blockIndex * PARTITIONS_PER_BLOCK;
         int[] endPositions = new int[Math.min(PARTITIONS_PER_BLOCK, partitionCount - firstIndex)];
         for (int slot = 0; slot < endPositions.length; slot++) {
             int index = firstIndex + slot;
-            PartitionState changedState = findChangedState(partitions, index);
-            if (changedState != null) {
-                encoder.appendPartition(index, changedState, version);
+            if (changedPartitions.get(index) && state.wrapPartition(topic, index)) {
+                encoder.appendPartition(index, state, version);
+                replicaMasks[index] = 0;
+                for (int replicaIndex = 0; replicaIndex < state.getReplicaCount(); replicaIndex++) {
+                    replicaMasks[index] |= computeBrokerBit(state.getReplicaId(replicaIndex));
+                }
             } else {
                 Block oldBlock = blocks[blockIndex];
                 int startPosition = slot == 0 ? 0 : oldBlock.endPositions()[slot - 1];
@@ -109,12 +113,17 @@ final class EncodedTopicMetadata {
         return new Block(encoder.takeBytes(), endPositions);
     }
 
+    /** A prime modulus spreads IDs that are multiples of a round number. */
+    private static long computeBrokerBit(int brokerId) {
+        return 1L << Math.floorMod(brokerId, MASK_BIT_COUNT);
+    }
+
     /** Encodes the topic without partitions, and splits it around their array's length. */
     private MetadataResponseTopic createEnvelope(Topic topic) {
         ByteBuffer empty = MessageUtil.toByteBufferAccessor(
                         new MetadataResponseTopic()
                                 .setName(topic.name())
-                                .setTopicId(KafkaIds.toKafkaUuid(topic.id()))
+                                .setTopicId(KafkaIds.toKafkaUuid(topic.getClientId()))
                                 .setIsInternal(topic.isInternal()),
                         version)
                 .buffer();

@@ -3,12 +3,11 @@ package io.epochlog.kafka.metadata;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
-import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PartitionView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -39,37 +38,38 @@ final class PartitionEncoder {
     }
 
     /** R4: lists only the live members of the recorded ISR. */
-    void appendPartition(int partitionIndex, PartitionState state, short version) {
-        List<Integer> replicas = state.replicas();
-        List<BrokerIncarnation> isr = state.isr();
-        int maxBrokerCount = Math.max(replicas.size(), isr.size());
+    void appendPartition(int partitionIndex, PartitionView state, short version) {
+        int replicaCount = state.getReplicaCount();
+        int isrSize = state.getIsrSize();
+        int maxBrokerCount = Math.max(replicaCount, isrSize);
         reserveBytes(MAX_FIXED_BYTES + 3 * Integer.BYTES * maxBrokerCount);
         if (brokerIds.length < maxBrokerCount) {
             brokerIds = new int[maxBrokerCount];
         }
-        BrokerIncarnation leader = state.leader();
+        BrokerIncarnation leader = state.findLeader();
         int leaderId = leader != null && isLive(leader) ? leader.brokerId() : -1;
         output.putShort((leaderId < 0 ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
                 .putInt(partitionIndex)
                 .putInt(leaderId);
         if (version >= FIRST_VERSION_WITH_LEADER_EPOCH) {
-            output.putInt(state.epoch());
+            output.putInt(state.getEpoch());
         }
-        for (int index = 0; index < replicas.size(); index++) {
-            brokerIds[index] = replicas.get(index);
+        for (int index = 0; index < replicaCount; index++) {
+            brokerIds[index] = state.getReplicaId(index);
         }
-        appendBrokerIds(replicas.size(), version);
+        appendBrokerIds(replicaCount, version);
         int inSyncCount = 0;
-        for (int index = 0; index < isr.size(); index++) {
-            if (isLive(isr.get(index))) {
-                brokerIds[inSyncCount++] = isr.get(index).brokerId();
+        for (int index = 0; index < isrSize; index++) {
+            BrokerIncarnation member = state.getIsrMember(index);
+            if (isLive(member)) {
+                brokerIds[inSyncCount++] = member.brokerId();
             }
         }
         appendBrokerIds(inSyncCount, version);
         if (version >= FIRST_VERSION_WITH_OFFLINE_REPLICAS) {
             int offlineCount = 0;
-            for (int index = 0; index < replicas.size(); index++) {
-                int brokerId = replicas.get(index);
+            for (int index = 0; index < replicaCount; index++) {
+                int brokerId = state.getReplicaId(index);
                 if (!liveBrokers.containsKey(brokerId)) {
                     brokerIds[offlineCount++] = brokerId;
                 }

@@ -65,8 +65,19 @@ public final class WireWriter {
         return this;
     }
 
+    public WireWriter writeBytes(byte[] value) {
+        return writeLong(value.length).writeEncoded(value);
+    }
+
+    /** Writes values that are already encoded. */
+    public WireWriter writeEncoded(byte[] encoded) {
+        ensureCapacity(encoded.length);
+        buffer.put(encoded);
+        return this;
+    }
+
     public WireWriter writeString(String value) {
-        return writeBytes(ByteBuffer.wrap(value.getBytes(StandardCharsets.UTF_8)));
+        return writeBytes(value.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Leaves {@code length} bytes for the caller to set through {@link #toBuffer}. */
