@@ -6,11 +6,13 @@ import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.CloseOrder;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
 import io.epochlog.server.loop.ThrottledLog;
+import io.epochlog.server.loop.Transport;
 import io.epochlog.server.security.TlsContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -65,6 +67,12 @@ public final class KafkaListener {
                 "shardCount=%s excludes network threads",
                 shardLoops.size());
         stateLoop = shardLoops.getFirst();
+        if (shardLoops.size() > 1 && stateLoop.getTransport() == Transport.IO_URING) {
+            // A socket's operations in flight belong to one thread's ring, so it cannot move
+            // (journal/shard-routing.md).
+            throw new OperatorException("network.transport=io_uring cannot serve shard.count=" + shardLoops.size()
+                    + "; set network.transport=auto");
+        }
         acceptingLoopCount = Math.max(1, networkLoops.size());
         this.limits = limits;
 

@@ -179,7 +179,7 @@ final class EchoSession implements ClientSession {
         }
     }
 
-    private record Frame(ByteBuffer content) implements ResponseFrame {
+    record Frame(ByteBuffer content) implements ResponseFrame {
         @Override
         public int getMaxSizeBytes() {
             return Integer.BYTES + content.remaining();

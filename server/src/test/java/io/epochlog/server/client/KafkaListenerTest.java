@@ -3,10 +3,12 @@ package io.epochlog.server.client;
 import static io.epochlog.server.LoopFixture.runOnLoop;
 import static io.epochlog.server.LoopFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.sasl.SecuritySettings;
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.loop.IoLoop;
@@ -33,6 +35,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -86,6 +89,21 @@ class KafkaListenerTest {
             requests.add(request);
         }
         assertEchoedInOrder(socket, requests);
+    }
+
+    @Test
+    void refusesShardsWhoseConnectionsCannotMove() {
+        Assumptions.assumeTrue(Transport.IO_URING.isAvailable());
+        List<IoLoop> shardLoops = List.of(fixture.startLoop(Transport.IO_URING), fixture.startLoop(Transport.IO_URING));
+
+        assertThatThrownBy(() -> new KafkaListener(
+                        shardLoops,
+                        List.of(),
+                        ClientLimits.DEFAULTS,
+                        new PrometheusMetrics(0),
+                        link -> new EchoSession(link, events::add)))
+                .isInstanceOf(OperatorException.class)
+                .hasMessageContaining("network.transport=auto");
     }
 
     @Test
