@@ -2,10 +2,12 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.Metrics;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The rate limit of each heavy connection. It halves while other producers are delayed, and otherwise grows until it has no
- * effect, so a heavy client gets the capacity that the others leave (journal/client-isolation.md). Confined to the state thread.
+ * effect, so a heavy client gets the capacity that the others leave (journal/client-isolation.md). A heavy connection delays the shards of its
+ * partitions too, so the shards share their {@link Signals}. Confined to one shard.
  */
 final class FloodControl {
     /** With its replication, this takes about 3% of a core. */
@@ -32,6 +34,7 @@ final class FloodControl {
     private static final double BASELINE_DRIFT = 0.001;
 
     private final BatchingDelay delay;
+    private final Signals signals;
     private final Metrics.Counter pauses;
     private double bytesPerSecond = MAX_BYTES_PER_SECOND;
 
@@ -44,7 +47,14 @@ final class FloodControl {
     private int latencyCount;
     private long heavyBytes;
 
-    FloodControl(BatchingDelay delay, Metrics metrics, long nowMs) {
+    /** When any shard last had a congested window, and a light request. Each writes them once per window. Thread-safe. */
+    static final class Signals {
+        private final AtomicLong congestionMs = new AtomicLong(Long.MIN_VALUE);
+        private final AtomicLong lightRequestMs = new AtomicLong(Long.MIN_VALUE);
+    }
+
+    FloodControl(BatchingDelay delay, Signals signals, Metrics metrics, long nowMs) {
+        this.signals = signals;
         pauses = metrics.createCounter(
                 "kafka_flood_pauses_total",
                 "Times that a heavy connection was paused because other clients were delayed");
@@ -83,17 +93,18 @@ final class FloodControl {
             double meanMs = (double) latencySumMs / latencyCount;
             baselineMs = Math.min(meanMs, baselineMs + BASELINE_DRIFT * (double) elapsedMs);
             if (meanMs > baselineMs + MAX_QUEUEING_MS || delay.getFetchDelayMs() > MAX_FETCH_DELAY_MS) {
-                // Halving a limit that is far above the actual rate would have no effect for several windows.
-                double factor = heavyBytes == 0
-                        ? 0.5
-                        : Math.clamp(
-                                1e3 * (double) heavyBytes / (double) elapsedMs / bytesPerSecond,
-                                MIN_DECREASE_FACTOR,
-                                0.5);
-                bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * factor);
+                signals.congestionMs.accumulateAndGet(nowMs, Math::max);
             }
         }
-        if (nowMs - lightRequestMs > LIGHT_PRODUCER_TIMEOUT_MS) {
+        if (signals.congestionMs.get() > windowStartMs) {
+            // Halving a limit that is far above the actual rate would have no effect for several windows.
+            double factor = heavyBytes == 0
+                    ? 0.5
+                    : Math.clamp(
+                            1e3 * (double) heavyBytes / (double) elapsedMs / bytesPerSecond, MIN_DECREASE_FACTOR, 0.5);
+            bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * factor);
+        }
+        if (nowMs - signals.lightRequestMs.accumulateAndGet(lightRequestMs, Math::max) > LIGHT_PRODUCER_TIMEOUT_MS) {
             bytesPerSecond = MAX_BYTES_PER_SECOND;
         }
         windowStartMs = nowMs;

@@ -56,7 +56,10 @@ public final class SessionRegistry {
         probeFilter = new VersionProbeFilter(runtime.loop());
         Metrics metrics = runtime.metrics();
         floodControl = new FloodControl(
-                runtime.batchingDelay(), metrics, runtime.loop().getMonotonicMs());
+                runtime.batchingDelay(),
+                context.shards().getSharedState().getFloodSignals(),
+                metrics,
+                runtime.loop().getMonotonicMs());
         metrics.registerGauge(
                 "kafka_response_queue_length", "Connections that wait to be sent a response", responseQueue::getLength);
         metrics.registerGauge(

@@ -8,6 +8,7 @@ public final class SharedState {
     private final AtomicLong lastConnectionId = new AtomicLong();
     private final AtomicInteger placedProducerCount = new AtomicInteger();
     private final QuotaMeters.Ledger quotaLedger = new QuotaMeters.Ledger();
+    private final FloodControl.Signals floodSignals = new FloodControl.Signals();
     private final RefusedProducers refusedProducers = new RefusedProducers();
     private volatile long lastUnboundBatchMs = Long.MIN_VALUE / 2;
 
@@ -23,6 +24,10 @@ public final class SharedState {
 
     QuotaMeters.Ledger getQuotaLedger() {
         return quotaLedger;
+    }
+
+    FloodControl.Signals getFloodSignals() {
+        return floodSignals;
     }
 
     RefusedProducers getRefusedProducers() {

@@ -25,6 +25,7 @@ class FloodControlTest {
     private final Topic topic = cluster.createTopic("events", 2);
     private final TestClient heavy = cluster.connectClient(1);
     private final TestClient light = cluster.connectClient(1);
+    private final FloodControl.Signals signals = new FloodControl.Signals();
     private int heavySequence;
     private int lightSequence;
     private boolean lightActive = true;
@@ -50,11 +51,25 @@ class FloodControlTest {
 
     @Test
     void limitEndsOneSecondAfterTheLastLightRequest() {
-        FloodControl control = new FloodControl(new BatchingDelay(), new InMemoryMetrics(), nowMs);
+        FloodControl control = createControl();
         computeLimit(control, 5, 1_000);
         assertThat(computeLimit(control, 100, 1_000)).isEqualTo(FloodControl.MIN_BYTES_PER_SECOND);
         assertThat(control.chargeBytes(0, nowMs + 900)).isLessThan(2 * FloodControl.MIN_BYTES_PER_SECOND);
         assertThat(control.chargeBytes(0, nowMs + 1_001)).isEqualTo(FloodControl.MAX_BYTES_PER_SECOND);
+    }
+
+    @Test
+    void delayOnOneShardLimitsHeavyConnectionsOfAnother() {
+        FloodControl lightShard = createControl();
+        FloodControl heavyShard = createControl();
+        long limit = 0;
+        for (nowMs = 0; nowMs < 2_000; nowMs += 10) {
+            lightShard.recordLatency(nowMs < 1_000 ? 5 : 100, nowMs);
+            limit = heavyShard.chargeBytes(1_000_000, nowMs);
+        }
+
+        assertThat(limit).isEqualTo(FloodControl.MIN_BYTES_PER_SECOND);
+        assertThat(heavyShard.chargeBytes(0, nowMs + 1_100)).isEqualTo(FloodControl.MAX_BYTES_PER_SECOND);
     }
 
     @Test
@@ -93,7 +108,7 @@ class FloodControlTest {
 
     @Test
     void onlyLatencyAboveTheBaselineLowersTheLimit() {
-        FloodControl control = new FloodControl(new BatchingDelay(), new InMemoryMetrics(), nowMs);
+        FloodControl control = createControl();
         assertThat(computeLimit(control, 200, 1_000)).isEqualTo(FloodControl.MAX_BYTES_PER_SECOND);
         assertThat(computeLimit(control, 250, 1_000)).isEqualTo(FloodControl.MIN_BYTES_PER_SECOND);
         assertThat(computeLimit(control, 250, 40_000)).isEqualTo(FloodControl.MAX_BYTES_PER_SECOND);
@@ -101,7 +116,7 @@ class FloodControlTest {
 
     @Test
     void limitFallsBelowTheActualRateWithinThreeWindows() {
-        FloodControl control = new FloodControl(new BatchingDelay(), new InMemoryMetrics(), nowMs);
+        FloodControl control = createControl();
         computeLimit(control, 5, 999);
         for (int count = 0; count < 150; count++) {
             control.recordLatency(100, ++nowMs);
@@ -137,5 +152,9 @@ class FloodControlTest {
             assertThat(light.readingPaused).isFalse();
         }
         return requestCount;
+    }
+
+    private FloodControl createControl() {
+        return new FloodControl(new BatchingDelay(), signals, new InMemoryMetrics(), nowMs);
     }
 }
