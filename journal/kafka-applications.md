@@ -59,3 +59,23 @@ show nothing. Kafka's 98 of 119 is from another run, whose options may differ.
 | 0081, 0109, 0115, 0119 | They create ACLs, which need authentication. The later subtests of 0081 did not run |
 | 0184 | Share groups |
 | 0194, 0196 | Quotas; the run had neither those nor `kafka-configs.sh` |
+
+## Source connectors without topics
+
+With only the shipped worker file, a source connector reported RUNNING and wrote nothing, because its topic did not exist.
+
+| Option | Verdict |
+|---|---|
+| A worker setting | None exists: `topic.creation.*` is read only from each connector |
+| Kafka's default, automatic creation for every client | Rejected: a mistyped name in a billing producer would succeed |
+| Creation for Connect's default `client.id` of source producers, while the setting is unset | Chosen. It needs the Create ACL, so the client ID grants nothing |
+
+## MirrorMaker towards Kafka
+
+Excluding `require.idempotence` made the copy work, but the copies got Kafka's 7 days of retention in place of our unlimited default. `use.defaults.from=source`
+needs the flow's prefix, and then also sent `message.downconversion.enable`, which Kafka 4 refuses. The file therefore names the settings to copy, and excludes all others.
+
+## Deployment scripts
+
+On 7c51a7c2, 10 of the 14 scripts pass. The one for inodes can no longer exhaust them, and ends in its set-up. Three fail: a P-521 client under a P-256 authority and
+TLS key updates (both limits of BoringSSL; see security.md), and a file system with 16 KiB blocks, which is refused with its cause.
