@@ -35,6 +35,9 @@
     <!-- bin/epochlog overrides this, so that its builds do not disturb a concurrent ./mvnw run. -->
     <output.directory>target</output.directory>
     <excludedGroups>long</excludedGroups>
+    <!-- bin/epochlog overrides both to get the same distribution unpacked. -->
+    <distribution.format>tar.gz</distribution.format>
+    <distribution.directory>${maven.multiModuleProjectDirectory}/target</distribution.directory>
   </properties>
 
   <dependencyManagement>
@@ -143,6 +146,17 @@
     <directory>${project.basedir}/${output.directory}</directory>
     <plugins>
       <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.5.1</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
         <configuration>
@@ -211,6 +225,17 @@
   </build>
 
   <profiles>
+    <!-- Builds an OCI image instead of the archive. -->
+    <profile>
+      <id>image</id>
+      <modules>
+        <module>image</module>
+      </modules>
+      <properties>
+        <distribution.format>dir</distribution.format>
+        <distribution.directory>${maven.multiModuleProjectDirectory}/target/image</distribution.directory>
+      </properties>
+    </profile>
     <!-- Adds the tests with @Tag("long"). -->
     <profile>
       <id>long-tests</id>

@@ -7,11 +7,6 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>epochlog-cli</artifactId>
-  <properties>
-    <!-- bin/epochlog overrides both to get the same distribution unpacked. -->
-    <distribution.format>tar.gz</distribution.format>
-    <distribution.directory>${maven.multiModuleProjectDirectory}/target</distribution.directory>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
@@ -40,17 +35,6 @@
   </dependencies>
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <version>3.5.1</version>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>

@@ -79,3 +79,8 @@ needs the flow's prefix, and then also sent `message.downconversion.enable`, whi
 
 On 7c51a7c2, 10 of the 14 scripts pass. The one for inodes can no longer exhaust them, and ends in its set-up. Three fail: a P-521 client under a P-256 authority and
 TLS key updates (both limits of BoringSSL; see security.md), and a file system with 16 KiB blocks, which is refused with its cause.
+
+## Debezium and librdkafka, once each
+
+With `connect.properties` alone, Debezium 3.7.1 copied 3,000 of 3,000 PostgreSQL rows while two brokers were killed in turn. A confluent-kafka pipeline with
+transactions summed 20,000 records exactly while it and each of the three brokers were killed.

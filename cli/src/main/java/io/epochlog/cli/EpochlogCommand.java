@@ -14,7 +14,7 @@ import io.epochlog.cli.security.AclCommand;
 import io.epochlog.cli.security.UserCommand;
 import io.epochlog.cli.topic.TopicCommand;
 import io.epochlog.cli.transaction.TransactionCommand;
-import java.util.Objects;
+import io.epochlog.runtime.Release;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
         versionProvider = EpochlogCommand.VersionProvider.class,
         subcommands = {
             DemoCommand.class,
+            DevCommand.class,
             SimulateCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
@@ -76,11 +77,7 @@ final class EpochlogCommand {
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {
-                "epochlog "
-                        + Objects.requireNonNullElse(
-                                Main.class.getPackage().getImplementationVersion(), "(unpackaged build)")
-            };
+            return new String[] {"epochlog " + Release.VERSION};
         }
     }
 }

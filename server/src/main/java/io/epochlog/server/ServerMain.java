@@ -11,6 +11,7 @@ import io.epochlog.server.peer.HostResolver;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +34,11 @@ public final class ServerMain {
 
     /** Runs the node that {@code configFile} and {@code environment} describe, until the process ends. */
     public static void runNode(@Nullable Path configFile, Map<String, String> environment) throws InterruptedException {
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         try {
-            KeyedCollectionInstaller.installCollections();
-            HostResolver.configureJvmCache();
+            prepareJvm(ServerMain::haltProcess);
             NodeConfig config = NodeConfig.readConfig(configFile, environment);
             checkJvmRole(config.getValue(Catalog.NODE_ROLE), environment.get(JVM_ROLE_VARIABLE));
-            Logging.configureLogging(config.getValue(Catalog.LOG_FORMAT).equals("json"));
-            SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
-
-            Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
+            configureLogging(config, ServerMain::haltProcess);
             NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
             node.startNode();
@@ -55,6 +51,19 @@ public final class ServerMain {
         } catch (RuntimeException | Error failure) {
             haltProcess(failure);
         }
+    }
+
+    /** Precedes the first use of Kafka's classes and of a host name. */
+    static void prepareJvm(Consumer<Throwable> failureHandler) {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> failureHandler.accept(failure));
+        KeyedCollectionInstaller.installCollections();
+        HostResolver.configureJvmCache();
+    }
+
+    static void configureLogging(NodeConfig config, Consumer<Throwable> failureHandler) {
+        Logging.configureLogging(config.getValue(Catalog.LOG_FORMAT).equals("json"));
+        SwallowedFailureAppender.attachToRaftLogger(failureHandler);
+        Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
     }
 
     private static void checkJvmRole(String role, @Nullable String jvmRole) {
@@ -70,8 +79,12 @@ public final class ServerMain {
         Logging.stopLogging();
     }
 
+    private static void haltProcess(Throwable failure) {
+        haltProcess(failure, () -> {});
+    }
+
     /** Does not return, so the failed thread does no further work. Later failures wait for the first. */
-    private static synchronized void haltProcess(Throwable failure) {
+    static synchronized void haltProcess(Throwable failure, Runnable cleanup) {
         boolean expected = failure instanceof OperatorException;
         boolean hostNotReady =
                 failure instanceof HostNotReadyException || failure.getCause() instanceof HostNotReadyException;
@@ -82,6 +95,7 @@ public final class ServerMain {
             Logging.stopLogging();
             String cause = expected ? failure.getMessage() : "stopped by " + failure;
             System.err.println("epochlog: " + Logging.escapeText(cause));
+            cleanup.run();
         } finally {
             Runtime.getRuntime().halt(expected && !hostNotReady ? EXIT_OPERATOR_ERROR : EXIT_RESTARTABLE);
         }

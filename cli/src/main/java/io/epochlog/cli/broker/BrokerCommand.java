@@ -7,9 +7,11 @@ import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.cli.operator.OperatorClient;
 import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Spec;
             BrokerDeclareStoppedCommand.class
         })
 public final class BrokerCommand {
+    /** {@code release} is null if the broker does not answer, or runs a release before 0.4.0. */
     record BrokerRow(
             int id,
             long incarnation,
@@ -39,8 +42,9 @@ public final class BrokerCommand {
             boolean slow,
             String address,
             String rack,
-            String machine) {
-        static BrokerRow describeBroker(BrokerState broker, boolean slow) {
+            String machine,
+            @Nullable String release) {
+        static BrokerRow describeBroker(ClusterView cluster, BrokerState broker, boolean slow) {
             BrokerProfile profile = broker.profile();
             return new BrokerRow(
                     broker.identity().brokerId(),
@@ -50,7 +54,11 @@ public final class BrokerCommand {
                     slow,
                     OperatorClient.formatAddress(profile.kafkaEndpoint()),
                     profile.rack(),
-                    profile.machine());
+                    profile.machine(),
+                    cluster.askBroker(broker.identity().brokerId(), new OperatorRequest.DescribeRelease())
+                                    instanceof OperatorResponse.Release(String version)
+                            ? version
+                            : null);
         }
 
         String formatState() {
@@ -80,12 +88,20 @@ public final class BrokerCommand {
                 List<Integer> slowBrokerIds = cluster.fetchSlowBrokerIds();
                 return cluster.getBrokers().stream()
                         .map(broker -> BrokerRow.describeBroker(
-                                broker, slowBrokerIds.contains(broker.identity().brokerId())))
+                                cluster,
+                                broker,
+                                slowBrokerIds.contains(broker.identity().brokerId())))
                         .toList();
             });
-            Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE");
+            Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE", "RELEASE");
             rows.forEach(row -> table.addRow(
-                    row.id(), row.incarnation(), row.formatState(), row.address(), row.rack(), row.machine()));
+                    row.id(),
+                    row.incarnation(),
+                    row.formatState(),
+                    row.address(),
+                    row.rack(),
+                    row.machine(),
+                    row.release()));
             output.print(rows, () -> table);
         }
     }
@@ -118,7 +134,7 @@ public final class BrokerCommand {
             BrokerRow row = ClusterView.queryCluster(connection, cluster -> {
                 BrokerState broker = cluster.getBroker(brokerId);
                 cluster.executeRequest(new OperatorRequest.DeclareLost(broker.identity()));
-                return BrokerRow.describeBroker(broker, false);
+                return BrokerRow.describeBroker(cluster, broker, false);
             });
             output.print(row, () -> "Declared incarnation " + row.incarnation() + " of broker " + row.id() + " lost.");
         }

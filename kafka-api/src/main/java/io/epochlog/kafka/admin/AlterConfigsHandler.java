@@ -182,7 +182,8 @@ public final class AlterConfigsHandler {
             } else {
                 onError.accept(new ApiError(
                         Errors.INVALID_REQUEST,
-                        "resourceType=" + resourceType + " is not supported; alter a topic or a broker"));
+                        "resourceType=" + ConfigResource.Type.forId(resourceType)
+                                + " cannot be altered: log.level and group.* are in each node's configuration file"));
             }
         }
 

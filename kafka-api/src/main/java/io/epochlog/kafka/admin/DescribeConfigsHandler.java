@@ -157,7 +157,8 @@ public final class DescribeConfigsHandler {
         if (resource.resourceType() != ConfigResource.Type.BROKER.id()) {
             return new ApiError(
                     Errors.INVALID_REQUEST,
-                    "resourceType=" + resource.resourceType() + " is not supported; describe a topic or a broker");
+                    "resourceType=" + ConfigResource.Type.forId(resource.resourceType())
+                            + " has no settings: log.level and group.* are settings of a broker");
         }
         if (!name.isEmpty()) {
             if (!name.equals(Integer.toString(context.runtime().nodeId()))) {

@@ -17,6 +17,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.Release;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class OperatorHandler implements RequestDecoder {
                         reply -> callback.accept(describeControllers(reply)));
             case OperatorRequest.DescribeGaps(String name) ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeGaps(name, imageCurrent)));
+            case OperatorRequest.DescribeRelease _ -> callback.accept(new OperatorResponse.Release(Release.VERSION));
             case OperatorRequest.ListSlowBrokers _ ->
                 callback.accept(new OperatorResponse.SlowBrokers(
                         context.controller().getImage().listSlowBrokerIds()));

@@ -113,4 +113,8 @@ public sealed interface OperatorRequest {
     /** Asks for the receiver's {@link OperatorResponse.RefusedProducers}. */
     @WireTag(461)
     record ListRefusedProducers() implements OperatorRequest {}
+
+    /** Asks for the receiver's {@link OperatorResponse.Release}. */
+    @WireTag(462)
+    record DescribeRelease() implements OperatorRequest {}
 }

@@ -101,6 +101,9 @@ public sealed interface OperatorResponse {
     @WireTag(442)
     record ReleasedOffsets(Map<PartitionId, Long> offsets) implements OperatorResponse {}
 
+    @WireTag(462)
+    record Release(String version) implements OperatorResponse {}
+
     @WireTag(461)
     record RefusedProducers(List<RefusedProducer> producers) implements OperatorResponse {}
 

@@ -65,6 +65,7 @@ public final class AccessRules {
                     OperatorRequest.ListWritablePartitions _,
                     OperatorRequest.PreviewSettings _,
                     OperatorRequest.DescribeUsage _,
+                    OperatorRequest.DescribeRelease _,
                     OperatorRequest.ListRefusedProducers _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
             default -> AclOperation.ALTER;

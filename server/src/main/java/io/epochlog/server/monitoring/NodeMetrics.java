@@ -2,6 +2,7 @@ package io.epochlog.server.monitoring;
 
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.Release;
 import io.epochlog.runtime.disk.Disk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -19,9 +20,9 @@ public final class NodeMetrics {
         metrics.registerGaugeFamily(new GaugeFamily(
                 "node",
                 "Always 1; the labels identify the node.",
-                List.of("node_id", "role"),
+                List.of("node_id", "role", "release"),
                 Runnable::run,
-                sink -> sink.addSample(1, Integer.toString(nodeId), role)));
+                sink -> sink.addSample(1, Integer.toString(nodeId), role, Release.VERSION)));
         metrics.registerGauge(
                 "uptime_seconds",
                 "How long this process has run.",

@@ -1,0 +1,76 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.epochlog</groupId>
+    <artifactId>epochlog</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>epochlog-image</artifactId>
+  <description>Puts the distribution into an OCI image, without a container engine. Built with -Pimage.</description>
+  <properties>
+    <!-- It needs Bash, util-linux and a Java 25 runtime. -->
+    <image.base>eclipse-temurin:25-jre</image.base>
+    <image.file>${maven.multiModuleProjectDirectory}/target/epochlog-${project.version}-image.tar</image.file>
+  </properties>
+  <dependencies>
+    <!-- Only orders the build. -->
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>com.google.cloud.tools</groupId>
+        <artifactId>jib-maven-plugin</artifactId>
+        <version>3.5.1</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>buildTar</goal>
+            </goals>
+          </execution>
+        </executions>
+        <configuration>
+          <from>
+            <image>${image.base}</image>
+          </from>
+          <to>
+            <image>epochlog:${project.version}</image>
+          </to>
+          <containerizingMode>packaged</containerizingMode>
+          <container>
+            <format>OCI</format>
+            <!-- Jib would otherwise search this module for a main class. -->
+            <mainClass>io.epochlog.cli.Main</mainClass>
+            <entrypoint>/opt/epochlog/bin/epochlog</entrypoint>
+            <args>server</args>
+            <user>9092:9092</user>
+          </container>
+          <extraDirectories>
+            <paths>
+              <path>
+                <from>${distribution.directory}/epochlog-${project.version}/epochlog-${project.version}</from>
+                <into>/opt/epochlog</into>
+              </path>
+            </paths>
+            <permissions>
+              <permission>
+                <file>/opt/epochlog/bin/*</file>
+                <mode>755</mode>
+              </permission>
+            </permissions>
+          </extraDirectories>
+          <outputPaths>
+            <tar>${image.file}</tar>
+          </outputPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
