@@ -1,6 +1,5 @@
 package io.epochlog.kafka.produce;
 
-import io.epochlog.kafka.session.ShardRouter;
 import io.epochlog.metadata.Topic;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +19,16 @@ final class BatchRoutes {
     private static final int COLUMN_COUNT = 3;
     private static final int UNRESOLVED = -1;
 
-    private final ShardRouter shards;
+    private final OwnerFinder ownerFinder;
     private @Nullable Topic topic;
     private int[] rows = {};
 
-    BatchRoutes(ShardRouter shards) {
-        this.shards = shards;
+    interface OwnerFinder {
+        int findOwnerIndex(@Nullable Topic topic, int partitionIndex);
+    }
+
+    BatchRoutes(OwnerFinder ownerFinder) {
+        this.ownerFinder = ownerFinder;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -48,7 +51,7 @@ final class BatchRoutes {
     int acquireOwner(int partitionIndex) {
         int row = COLUMN_COUNT * partitionIndex;
         if (rows[row + CURRENT_OWNER] == UNRESOLVED) {
-            rows[row + CURRENT_OWNER] = shards.findOwnerIndex(topic, partitionIndex);
+            rows[row + CURRENT_OWNER] = ownerFinder.findOwnerIndex(topic, partitionIndex);
         }
         int ownerIndex = rows[row + CURRENT_OWNER];
         if (rows[row + ACTIVE_COUNT] > 0 && rows[row + ACTIVE_OWNER] != ownerIndex) {

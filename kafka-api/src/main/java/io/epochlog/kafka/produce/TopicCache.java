@@ -90,7 +90,8 @@ final class TopicCache {
         if (!context.shards().isSharded()) {
             return null;
         }
-        BatchRoutes routes = routesByTopicId.computeIfAbsent(topic.id(), _ -> new BatchRoutes(context.shards()));
+        BatchRoutes routes =
+                routesByTopicId.computeIfAbsent(topic.id(), _ -> new BatchRoutes(context.shards()::findOwnerIndex));
         routes.updateTopic(topic);
         return routes;
     }

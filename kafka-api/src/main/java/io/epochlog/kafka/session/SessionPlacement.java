@@ -16,6 +16,9 @@ public final class SessionPlacement {
     /** The least time between two optional moves, and from a request for a coordinator or an administrative one to such a move. */
     static final long MOVE_INTERVAL_MS = 10_000;
 
+    /** After one of the {@link #SETUP_APIS}. When a coordinator fails, its consumers must not all stay on shard 0. */
+    private static final long RETURN_DELAY_MS = 1_000;
+
     /** A producer that names one shard in this many requests does not choose its partitions at random. */
     static final int PRODUCE_WINDOW_COUNT = 16;
 
@@ -175,7 +178,8 @@ public final class SessionPlacement {
                     Session successor = new Session(target, connection, session, pause);
                     SessionPlacement placement = successor.getPlacement();
                     placement.placed = placed;
-                    placement.nextMoveMs = target.context().getLoop().getMonotonicMs() + MOVE_INTERVAL_MS;
+                    placement.nextMoveMs = target.context().getLoop().getMonotonicMs()
+                            + (heldFrames.isEmpty() ? MOVE_INTERVAL_MS : RETURN_DELAY_MS);
                     return successor;
                 },
                 heldFrames);

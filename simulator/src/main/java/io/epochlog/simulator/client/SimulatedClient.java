@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -152,6 +153,7 @@ public final class SimulatedClient {
                         _ -> {});
             }
         }
+        sendFirstShardRequestAtRandom(connection);
         connection.sendRequest(request, (short) version, (ResponseHandler<ApiMessage>) handler);
         if (unreliable && simulation.getRandom().nextInt(50) == 0) {
             simulation.scheduleMs(simulation.getRandom().nextInt(5), connection::abort);
@@ -184,6 +186,17 @@ public final class SimulatedClient {
         return unreliable && random.nextInt(200) == 0
                 ? random.nextLong(2_500_000_000L)
                 : random.nextLong(50_000, 1_000_000);
+    }
+
+    /** Moves a connection back to shard 0, briefly or for long, so that faults also meet moves and requests that span shards. */
+    private void sendFirstShardRequestAtRandom(BrokerConnection connection) {
+        RandomGenerator random = simulation.getRandom();
+        if (connection.getBroker().runtimes().size() > 1 && random.nextInt(100) == 0) {
+            connection.sendRequest(
+                    random.nextInt(8) == 0 ? new DescribeClusterRequestData() : new ApiVersionsRequestData(),
+                    (short) 0,
+                    _ -> {});
+        }
     }
 
     /** A partition's leader in one epoch. */

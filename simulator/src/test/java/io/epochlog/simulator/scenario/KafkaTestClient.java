@@ -282,6 +282,10 @@ final class KafkaTestClient extends InProcessConnection {
         readingPaused = paused;
     }
 
+    void setUnsentBytes(long sizeBytes) {
+        submitInput(session -> session.handleUnsentBytes(sizeBytes));
+    }
+
     void sendSoftwareName(String softwareName) {
         sendRequest(
                 new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"), 3);

@@ -24,12 +24,16 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -137,6 +141,24 @@ final class ShardRoutingTest {
     }
 
     @Test
+    void fetchSessionEndsWhenItsPartitionMovesToAnotherShard() {
+        KafkaTestClient pinned = connectPinnedClient();
+        FetchRequestData full = createFetch(Map.of(second, 0L)).setMaxWaitMs(0).setSessionEpoch(0);
+        int sessionId = ((FetchResponseData) pinned.callApi(full, 17)).sessionId();
+        assertThat(sessionId).isPositive();
+
+        sharded.moveReplica(second, 2);
+        FetchResponseData refusal = (FetchResponseData)
+                pinned.callApi(createFetch(Map.of()).setSessionId(sessionId).setSessionEpoch(1), 17);
+        sharded.commitRecords(8, second);
+
+        assertThat(refusal.sessionId()).isZero();
+        assertThat(refusal.responses().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(readOffsets((FetchResponseData) pinned.callApi(full, 17))).containsEntry(second, List.of(0L));
+    }
+
+    @Test
     void minBytesCountsAllShards() {
         client.sendInPlace(createFetch(Map.of(first, 0L, second, 0L, third, 0L)).setMinBytes(2_500), 17);
         sharded.commitRecords(1_000, first, second);
@@ -199,6 +221,69 @@ final class ShardRoutingTest {
         assertThat(readOffsets(response)).containsEntry(third, List.of(0L));
         assertThat(sharded.findShardIndex(client)).isEqualTo(2);
         assertThat(sharded.getCount(FORWARDED_FETCHES)).isOne();
+    }
+
+    @Test
+    void consumerReturnsSoonAfterItHasLookedUpItsCoordinator() {
+        KafkaTestClient moved = sharded.connectToShard(1);
+        moved.findCoordinatorId();
+        assertThat(sharded.findShardIndex(moved)).isZero();
+
+        scenario.runForMs(1_000);
+        moved.callApi(createFetch(Map.of(second, 0L)).setMaxWaitMs(0), 17);
+
+        scenario.simulation.runUntil(() -> sharded.findShardIndex(moved) == 1, 100);
+    }
+
+    @Test
+    void largeResponseFromOtherShardsWaitsForMemoryWithoutHoldingRecords() {
+        List<KafkaTestClient> slowReaders =
+                Stream.generate(this::connectPinnedClient).limit(48).toList();
+        slowReaders.forEach(reader -> reader.setUnsentBytes(2 << 20));
+        KafkaTestClient consumer = connectPinnedClient();
+        // While responses are unsent, only a first batch can exceed 128 KiB.
+        sharded.commitRecords(200_000, second);
+
+        consumer.sendInPlace(createFetch(Map.of(second, 0L, third, 0L)), 17);
+        scenario.runForMs(1_000);
+        assertThat(consumer.hasResponse()).isFalse();
+        assertThat(scenario.getNode(Scenario.A).getMetrics().readGauge("kafka_copied_record_bytes"))
+                .isZero();
+        slowReaders.forEach(KafkaTestClient::close);
+
+        assertThat(readOffsets(consumer.receiveResponse(FetchResponseData.class)))
+                .isEqualTo(Map.of(second, List.of(0L), third, List.of()));
+    }
+
+    @Test
+    void describesProducersAndRefusesMarkersOnEveryShard() {
+        List<Integer> indexes = List.of(first, second, third, ShardedScenario.PARTITION_COUNT);
+        var description = (DescribeProducersResponseData) client.callApi(
+                new DescribeProducersRequestData()
+                        .setTopics(new DescribeProducersRequestData.TopicRequestCollection(
+                                List.of(new DescribeProducersRequestData.TopicRequest()
+                                        .setName(Scenario.TOPIC_NAME)
+                                        .setPartitionIndexes(indexes)))),
+                0);
+        var markers = (WriteTxnMarkersResponseData) client.callApi(
+                new WriteTxnMarkersRequestData()
+                        .setMarkers(List.of(new WriteTxnMarkersRequestData.WritableTxnMarker()
+                                .setTransactionResult(true)
+                                .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+                                        .setName(Scenario.TOPIC_NAME)
+                                        .setPartitionIndexes(indexes))))),
+                1);
+
+        assertThat(description.topics().getFirst().partitions())
+                .extracting(result -> Errors.forCode(result.errorCode()))
+                .containsExactly(Errors.NONE, Errors.NONE, Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(markers.markers().getFirst().topics().getFirst().partitions())
+                .extracting(result -> Errors.forCode(result.errorCode()))
+                .containsExactly(
+                        Errors.INVALID_REQUEST,
+                        Errors.INVALID_REQUEST,
+                        Errors.INVALID_REQUEST,
+                        Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
 
     @Test

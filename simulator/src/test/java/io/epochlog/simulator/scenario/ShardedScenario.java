@@ -3,6 +3,10 @@ package io.epochlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.Assignment;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedNode;
@@ -83,6 +87,22 @@ final class ShardedScenario {
     void stallShard(int shardIndex, long durationMs) {
         scenario.getNode(Scenario.A)
                 .stallLoop(NodeRuntime.formatThreadName(SimulatedNode.STATE_THREAD_NAME, shardIndex), durationMs);
+    }
+
+    /** Moves broker A's replica to another shard, and waits until it leads there. */
+    void moveReplica(int partitionIndex, int shardIndex) {
+        PartitionId partitionId = new PartitionId(Scenario.TOPIC_ID, partitionIndex);
+        PartitionState state = scenario.getImage().findPartition(partitionId);
+        Assignment target = new Assignment(
+                state.replicas(),
+                List.of(shardIndex, state.getShardIndex(Scenario.B), state.getShardIndex(Scenario.C)));
+        assertThat(scenario.callController(
+                        Scenario.A, new ControllerRequest.ReassignShards(Map.of(partitionId, target))))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.waitUntil(() -> scenario.getImage().findPartition(partitionId).getShardIndex(Scenario.A) == shardIndex
+                && scenario.cluster.isHealthy());
+        scenario.callController(Scenario.A, new ControllerRequest.ElectPreferredLeader(partitionId));
+        scenario.waitUntil(() -> scenario.isEpochCommitted(Scenario.A, partitionId));
     }
 
     long getCount(String metricName) {
