@@ -40,6 +40,12 @@ final class PeerChannel implements PeerConnection {
     /** Far above what any protocol's flow control allows; bounds the memory that a frozen peer can hold. */
     private static final int MAX_UNSENT_BYTES = 2 * PeerNetwork.MAX_MESSAGE_BYTES;
 
+    /**
+     * A frame of this size is worth a system call. Sent at once, it is still in the CPU cache, and the next one reuses its buffer
+     * (journal/backlog-collapse.md).
+     */
+    private static final int IMMEDIATE_FLUSH_BYTES = 128 * 1024;
+
     private static final long CLOSE_TIMEOUT_MS = 1000;
 
     /** The memory that undecrypted input may hold until the other side has shown its certificate. */
@@ -62,6 +68,7 @@ final class PeerChannel implements PeerConnection {
     private boolean established;
     private boolean closed;
     private boolean flushRequested;
+    private boolean plaintext;
 
     /** The {@code handshakeHandler} calls {@link #establish} or closes the connection. */
     PeerChannel(
@@ -103,6 +110,7 @@ final class PeerChannel implements PeerConnection {
         PeerInput input = new PeerInput(socketChannel.alloc(), this::decodeInput);
         socketChannel.config().setRecvByteBufAllocator(input.createReadAllocator(tls == null));
         channel = socketChannel;
+        plaintext = tls == null;
         socketChannel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
         socketChannel.pipeline().addLast(new InputHandler(input));
         if (tls != null) {
@@ -206,7 +214,12 @@ final class PeerChannel implements PeerConnection {
     }
 
     private void writeBuffer(ByteBuf buffer) {
+        // A TLS handler can report a failure inside a flush, and the listener must not be called here.
+        boolean immediate = plaintext && buffer.readableBytes() >= IMMEDIATE_FLUSH_BYTES;
         var _ = Objects.requireNonNull(channel).write(buffer);
+        if (immediate) {
+            channel.flush();
+        }
         if (!flushRequested) {
             flushRequested = true;
             loop.executeAtFlush(flushTask);
