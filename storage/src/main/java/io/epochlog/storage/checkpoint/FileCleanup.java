@@ -84,14 +84,18 @@ public final class FileCleanup {
     public static void discardBatches(StoreContext context, List<BatchReference> references) {
         ExtentReader reader =
                 context.threads().getMaintenanceWorker().segmentReader().getExtentReader();
+        boolean changed = false;
         for (BatchReference reference : references) {
             long startPosition = FileIo.alignUp(reference.position());
             long length = (reference.getEndPosition() & -Disk.BLOCK_SIZE) - startPosition;
             if (length > 0 && reader.hasBatchHeader(reference)) {
                 context.disk().discardRange(Extent.getPath(reference.extentId()), startPosition, length);
-                ExtentChangeMarker.recordChange(context.disk());
+                changed = true;
                 context.metrics().discardedBytes.add(length);
             }
+        }
+        if (changed) {
+            ExtentChangeMarker.recordChange(context.disk());
         }
     }
 
