@@ -33,6 +33,8 @@ public enum ClientBehavior {
     IGNORES_REFUSED_DELETION,
     /** Sends one administrative request at a time. After a disconnect it discards the response, and does not reconnect. */
     SENDS_CHANGES_SYNCHRONOUSLY,
+    /** Sends every open batch while {@code buffer.memory} is exhausted, and obeys {@code throttle_time_ms}. */
+    SKIPS_LINGER_WITHOUT_BUFFERS,
     /** Reports a group once if several brokers list it. */
     MERGES_LISTINGS,
     /** Its applications do not take the broker that lists a group for its coordinator. Requires {@link #MERGES_LISTINGS}. */

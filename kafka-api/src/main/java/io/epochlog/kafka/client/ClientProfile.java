@@ -19,6 +19,7 @@ import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY;
+import static io.epochlog.kafka.client.ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS;
 import static io.epochlog.kafka.client.ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.TOLERATES_OMITTED_BROKERS;
 
@@ -56,6 +57,7 @@ public final class ClientProfile {
                     RETRIES_IN_ORDER,
                     REPEATS_AFTER_DISCONNECT,
                     ABANDONS_BOOTSTRAP_SERVERS,
+                    SKIPS_LINGER_WITHOUT_BUFFERS,
                     MERGES_LISTINGS,
                     ACCEPTS_CLUSTER_LISTING),
             // Lag exporters that use sarama describe each group at the broker that listed it.

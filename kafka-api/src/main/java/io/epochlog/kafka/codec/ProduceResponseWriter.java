@@ -9,8 +9,15 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
     private static final short FIRST_VERSION_WITH_LEADERS = 10;
     private static final int CURRENT_LEADER_TAG = 0;
 
+    private int throttleTimeMs;
+
     public ProduceResponseWriter() {
         super(ProduceRequestReader.FIRST_FLEXIBLE_VERSION, FIRST_VERSION_WITH_LEADERS);
+    }
+
+    /** Applies to the following responses. */
+    public void setThrottleTimeMs(int throttleTimeMs) {
+        this.throttleTimeMs = throttleTimeMs;
     }
 
     @Override
@@ -41,6 +48,6 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
 
     @Override
     void writeTrailingFields() {
-        output.putInt(0); // The throttle time.
+        output.putInt(throttleTimeMs);
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.kafka.produce;
 
 import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
+import io.epochlog.kafka.client.ProducerPacer;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
 import io.epochlog.kafka.codec.ProduceResponseWriter;
@@ -121,8 +122,19 @@ final class ProduceOperation implements ResponseFrame {
         if (context.shards().isSharded()) {
             exchange.getSession().getPlacement().recordProduce();
         }
+        exchange.getSession().recordProduceRequest(exchange.getSizeBytes(), isPremature());
         completePart();
         return batchCount;
+    }
+
+    private boolean isPremature() {
+        long minTimestampMs = Long.MAX_VALUE;
+        long maxTimestampMs = Long.MIN_VALUE;
+        for (int index = 0; index < batchCount; index++) {
+            minTimestampMs = Math.min(minTimestampMs, appends.get(index).maxTimestampMs);
+            maxTimestampMs = Math.max(maxTimestampMs, appends.get(index).maxTimestampMs);
+        }
+        return ProducerPacer.isPremature(batchCount, exchange.getSizeBytes(), maxTimestampMs - minTimestampMs);
     }
 
     @Override
@@ -137,6 +149,7 @@ final class ProduceOperation implements ResponseFrame {
                     .getRespondStage()
                     .recordNanos(context.getLoop().getMonotonicNanos() - sampledResultNanos);
         }
+        writer.setThrottleTimeMs(exchange.getSession().computeProduceThrottleTimeMs(exchange.getStartMs()));
         writer.writeResponse(target, exchange.getCorrelationId(), exchange.getVersion(), appends, batchCount);
     }
 

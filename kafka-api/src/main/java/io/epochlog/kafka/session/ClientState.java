@@ -1,13 +1,16 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.client.MetadataRequestState;
+import io.epochlog.kafka.client.ProducerPacer;
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.operator.ClientName;
 import io.epochlog.kafka.operator.ClientUsage;
+import io.epochlog.runtime.EventLoop;
 import java.net.InetAddress;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,9 @@ public abstract class ClientState implements ClientSession {
     private final ConsumerState consumerState;
     private final MetadataRequestState metadataRequestState;
     private @Nullable String clientId;
+    /** Exists while the producer may have exhausted its buffers. */
+    private @Nullable ProducerPacer pacer;
+
     private long connectionId;
     private ClientProfile profile = ClientProfile.UNKNOWN;
     /** When the last answered request started, or when the connection was accepted. */
@@ -72,6 +78,31 @@ public abstract class ClientState implements ClientSession {
         profile = previous.profile;
         lastAnsweredRequestMs = previous.lastAnsweredRequestMs;
         lastIdleEndMs = previous.lastIdleEndMs;
+    }
+
+    /** Takes each Produce request. See {@link ProducerPacer#isPremature}. */
+    public void recordProduceRequest(int sizeBytes, boolean premature) {
+        EventLoop loop = context.getLoop();
+        if (pacer == null && premature && profile.hasBehavior(ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS)) {
+            pacer = new ProducerPacer(clientId, loop.getEventMs());
+        }
+        if (pacer != null
+                && !pacer.recordRequest(
+                        sizeBytes,
+                        premature,
+                        context.runtime().cpuSaturation().isSaturated(),
+                        loop.getEventMs(),
+                        loop.getWallClockMs())) {
+            pacer = null;
+        }
+    }
+
+    public int computeProduceThrottleTimeMs(long requestStartMs) {
+        long nowMs = context.getLoop().getEventMs();
+        return pacer == null
+                ? 0
+                : pacer.computeThrottleTimeMs(
+                        nowMs - requestStartMs, nowMs, context.getLoop().getWallClockMs());
     }
 
     public BrokerContext getContext() {

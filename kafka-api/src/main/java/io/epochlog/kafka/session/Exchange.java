@@ -136,7 +136,7 @@ public final class Exchange implements Runnable, Prefetchable {
         return clientId;
     }
 
-    long getStartMs() {
+    public long getStartMs() {
         return TimeUnit.NANOSECONDS.toMillis(startNanos);
     }
 
