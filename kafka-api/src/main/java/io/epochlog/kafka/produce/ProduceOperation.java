@@ -38,12 +38,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One Produce request, which is answered once every batch is committed or has failed (R5), whatever its {@code acks}. It
- * keeps no reference to the request's bytes, and is reused with its exchange. Confined to the connection's shard, except that each
+ * keeps no reference to a reused request buffer, and is reused with its exchange. Confined to the connection's shard, except that each
  * batch belongs to its partition's owner from {@code appendToLeader} to {@code handleResult}.
  */
 final class ProduceOperation implements ResponseFrame {
     /** An operation with more batches is not reused, which bounds the memory of the pool. */
     private static final int MAX_REUSED_BATCHES = 32;
+
+    /** A waiting batch keeps its whole request in memory, so one below this part of it is copied. */
+    private static final int RETAINED_REQUEST_DIVISOR = 4;
 
     /** KIP-890: from this version on, a batch adds its partition to the transaction. */
     private static final short FIRST_VERSION_ADDING_PARTITIONS = 12;
@@ -207,6 +210,7 @@ final class ProduceOperation implements ResponseFrame {
         private AppendResult.Status leaderStatus = AppendResult.Status.NOT_LEADER;
         private boolean sequenceReused;
         private boolean transactional;
+        private boolean retainable;
         private @Nullable PartitionLeader leader;
         private int sizeBytes;
         private long maxTimestampMs;
@@ -244,6 +248,7 @@ final class ProduceOperation implements ResponseFrame {
 
         private void appendBatch(TopicCache.Entry entry, ByteBuffer batch) {
             sizeBytes = batch.remaining();
+            retainable = !bytesReused && sizeBytes >= exchange.getSizeBytes() / RETAINED_REQUEST_DIVISOR;
             maxTimestampMs = BatchHeader.getMaxTimestampMs(batch, batch.position());
             producerId = BatchHeader.getProducerId(batch, batch.position());
             firstSequence = BatchHeader.getFirstSequence(batch, batch.position());
@@ -329,6 +334,11 @@ final class ProduceOperation implements ResponseFrame {
                             < owner.context().getImage().getFirstFlaggedProducerId()
                     ? GapEvidence.NONE
                     : GapEvidence.FLAGGED;
+        }
+
+        @Override
+        public boolean isBatchRetainable() {
+            return retainable;
         }
 
         @Override

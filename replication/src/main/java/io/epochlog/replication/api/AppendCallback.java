@@ -13,6 +13,11 @@ public interface AppendCallback {
         return null;
     }
 
+    /** Returns whether {@link PartitionLeader#appendInPlace} may keep the batch's bytes instead of copying them. */
+    default boolean isBatchRetainable() {
+        return false;
+    }
+
     default RetryBehavior getRetryBehavior() {
         return RetryBehavior.UNKNOWN;
     }

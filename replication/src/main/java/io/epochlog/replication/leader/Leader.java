@@ -196,7 +196,9 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         Prefetch.loadObjects(appendWorkingSet);
         if (!appends.appendIfReady(batch, callback)) {
             appends.submitBatch(
-                    ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
+                    callback.isBatchRetainable()
+                            ? batch.slice()
+                            : ByteBuffer.allocate(batch.remaining()).put(0, batch, batch.position(), batch.remaining()),
                     connectionId,
                     callback);
         }
