@@ -16,6 +16,7 @@
     <module>raft</module>
     <module>storage</module>
     <module>replication</module>
+    <module>tiering</module>
     <module>controller</module>
     <module>groups</module>
     <module>kafka-api</module>

@@ -15,6 +15,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-tiering</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
       <artifactId>epochlog-controller</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -124,6 +124,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}. Check retention, and the lag of protected groups.'
+      - alert: EpochlogUploadsBehind
+        expr: epochlog_tiering_upload_age_seconds > 1800
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has not uploaded a record that is {{ $value | humanizeDuration }} old. Its log names the cause.'
       - alert: EpochlogRecordsExpiredUnread
         expr: (epochlog_group_expired_unread_records > 0 or increase(epochlog_kafka_expired_positions_total[1h])) > 0
         labels: {severity: critical}

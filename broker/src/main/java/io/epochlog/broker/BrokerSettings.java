@@ -6,15 +6,19 @@ import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.objectstore.ObjectStore;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.tiering.TieringSettings;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of every part of a broker. Sizes and limits apply to each shard.
  *
  * @param controllers the peer endpoints of the controllers, by node ID
+ * @param objectStore the process's bucket, if it has one
  */
 public record BrokerSettings(
         Map<Integer, Endpoint> controllers,
@@ -24,7 +28,9 @@ public record BrokerSettings(
         ControllerClientSettings controllerClient,
         ReplicationSettings replication,
         GroupSettings groups,
-        KafkaApiSettings kafkaApi) {
+        KafkaApiSettings kafkaApi,
+        TieringSettings tiering,
+        @Nullable ObjectStore objectStore) {
     public BrokerSettings withShards(int shardCount, List<Integer> offlineShardIndexes) {
         return new BrokerSettings(
                 controllers,
@@ -34,6 +40,8 @@ public record BrokerSettings(
                 controllerClient,
                 replication,
                 groups,
-                kafkaApi);
+                kafkaApi,
+                tiering,
+                objectStore);
     }
 }

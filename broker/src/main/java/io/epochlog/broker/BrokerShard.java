@@ -11,6 +11,8 @@ import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.WalLogStore;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.RepairPeers;
+import io.epochlog.tiering.SharedTiering;
+import io.epochlog.tiering.TieredStorage;
 import org.jspecify.annotations.Nullable;
 
 /** One store with its replicas and client sessions. Confined to its own state thread, except where noted. */
@@ -23,6 +25,8 @@ final class BrokerShard {
     private final WalLogStore store;
     private final ReplicaManager replicas;
     private final KafkaApi kafkaApi;
+    private final SharedTiering tiering;
+
     private volatile Status status;
 
     /** {@code firstShard} is null for shard 0, which has the coordinators. */
@@ -41,6 +45,9 @@ final class BrokerShard {
         controller.addMetadataListener(
                 update -> store.raiseFeatureVersion(update.image().getFeatureVersion()));
         replicas = new ReplicaManager(runtime, settings.replication(), controller, store, shared);
+        tiering =
+                firstShard == null ? new SharedTiering(settings.tiering(), settings.objectStore()) : firstShard.tiering;
+        replicas.setRemoteStorage(new TieredStorage(runtime, tiering, controller, store, store.getRepairSource()));
         if (firstShard == null) {
             GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
             kafkaApi = new KafkaApi(

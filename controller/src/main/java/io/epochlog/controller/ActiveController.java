@@ -6,6 +6,7 @@ import io.epochlog.controller.admin.FeatureUpgrade;
 import io.epochlog.controller.admin.FirstOffsets;
 import io.epochlog.controller.admin.GroupProtections;
 import io.epochlog.controller.admin.ProducerIdBinding;
+import io.epochlog.controller.admin.RemoteOperations;
 import io.epochlog.controller.admin.SecurityOperations;
 import io.epochlog.controller.admin.TopicIdRetirement;
 import io.epochlog.controller.admin.TopicOperations;
@@ -400,6 +401,8 @@ final class ActiveController {
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
             case ControllerRequest.AlterClusterSettings alter -> topics.alterClusterSettings(batch, alter);
             case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
+            case ControllerRequest.RegisterBucket register -> RemoteOperations.registerBucket(batch, register);
+            case ControllerRequest.CommitRemotePointer commit -> RemoteOperations.commitPointer(batch, commit);
             case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
             case ControllerRequest.ExpireRecords expire -> expireRecords(batch, expire);
             case ControllerRequest.CancelDecommission cancel ->

@@ -38,6 +38,10 @@ record DeletedTopics(PSortedSet<UUID> tombstones, PSortedMap<Long, Long> endInde
         return result;
     }
 
+    DeletedTopics putName(MetadataRecord.PutDeletedName entry) {
+        return withNames(names.putEntry(entry));
+    }
+
     DeletedTopics withNames(DeletedNames newNames) {
         return new DeletedTopics(tombstones, endIndexesBySeries, newNames);
     }

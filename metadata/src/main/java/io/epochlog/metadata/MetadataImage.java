@@ -30,6 +30,7 @@ public final class MetadataImage {
             TopicIndex.EMPTY,
             DeletedTopics.EMPTY,
             SecurityImage.EMPTY,
+            RemoteImage.EMPTY,
             DEFAULT_REASSIGNMENT_THROTTLE,
             ClusterSettings.DEFAULTS,
             FeatureVersion.V1,
@@ -44,6 +45,7 @@ public final class MetadataImage {
     private final TopicIndex topicIndex;
     private final DeletedTopics deletedTopics;
     private final SecurityImage security;
+    private final RemoteImage remote;
     private final long reassignmentThrottle;
     private final ClusterSettings clusterSettings;
     private final int featureVersion;
@@ -59,6 +61,7 @@ public final class MetadataImage {
             TopicIndex topicIndex,
             DeletedTopics deletedTopics,
             SecurityImage security,
+            RemoteImage remote,
             long reassignmentThrottle,
             ClusterSettings clusterSettings,
             int featureVersion,
@@ -72,6 +75,7 @@ public final class MetadataImage {
         this.topicIndex = topicIndex;
         this.deletedTopics = deletedTopics;
         this.security = security;
+        this.remote = remote;
         this.reassignmentThrottle = reassignmentThrottle;
         this.clusterSettings = clusterSettings;
         this.featureVersion = featureVersion;
@@ -133,6 +137,10 @@ public final class MetadataImage {
 
     public boolean descendsFrom(MetadataImage other) {
         return descendsFrom(other.history.getActivationId(), other.index);
+    }
+
+    public RemoteImage getRemote() {
+        return remote;
     }
 
     public SecurityImage getSecurity() {
@@ -237,6 +245,14 @@ public final class MetadataImage {
         return deletedTopics.names();
     }
 
+    /** S7: returns the offset below which the partition's replicas may have dropped uploaded records, or 0. */
+    public long getDroppableEndOffset(PartitionId partitionId) {
+        Topic topic = topics.get(partitionId.topicId());
+        return topic != null && topic.config().hasLocalRetention()
+                ? remote.getPointer(partitionId).endOffset()
+                : 0;
+    }
+
     public @Nullable PartitionState findPartition(PartitionId partitionId) {
         Topic topic = topics.get(partitionId.topicId());
         return topic == null
@@ -263,6 +279,7 @@ public final class MetadataImage {
         TopicIndex newTopicIndex = topicIndex;
         DeletedTopics newDeletedTopics = deletedTopics;
         SecurityImage newSecurity = security;
+        RemoteImage newRemote = remote;
         long newThrottle = reassignmentThrottle;
         ClusterSettings newSettings = clusterSettings;
         int newFeatureVersion = featureVersion;
@@ -297,6 +314,8 @@ public final class MetadataImage {
                         MetadataRecord.SetDecoySecret _,
                         MetadataRecord.PutAcl _,
                         MetadataRecord.RemoveAcl _ -> newSecurity = applySecurityRecord(newSecurity, record);
+                case MetadataRecord.SetBucket _, MetadataRecord.PutRemotePointer _ ->
+                    newRemote = newRemote.applyRecord(record);
                 case MetadataRecord.RemoveBroker(int brokerId) -> newBrokers = newBrokers.minus(brokerId);
                 case MetadataRecord.PutTopic topic -> {
                     Topic existing = newTopics.get(topic.topicId());
@@ -313,11 +332,10 @@ public final class MetadataImage {
                         newDeletedTopics = newDeletedTopics.addAliases(existing);
                     }
                     newDeletedTopics = newDeletedTopics.addId(topicId);
+                    newRemote = newRemote.applyRecord(record);
                 }
                 case MetadataRecord.RetireTopicIds range -> newDeletedTopics = newDeletedTopics.retireIds(range);
-                case MetadataRecord.PutDeletedName entry ->
-                    newDeletedTopics =
-                            newDeletedTopics.withNames(newDeletedTopics.names().putEntry(entry));
+                case MetadataRecord.PutDeletedName entry -> newDeletedTopics = newDeletedTopics.putName(entry);
                 case MetadataRecord.RetireTopicNames names ->
                     newDeletedTopics =
                             newDeletedTopics.withNames(newDeletedTopics.names().retireNames(names));
@@ -335,6 +353,7 @@ public final class MetadataImage {
                 newTopicIndex,
                 newDeletedTopics,
                 newSecurity,
+                newRemote,
                 newThrottle,
                 newSettings,
                 newFeatureVersion,
@@ -376,6 +395,7 @@ public final class MetadataImage {
         history.addRecords(records);
         brokers.values().forEach(broker -> records.add(new MetadataRecord.PutBroker(broker)));
         security.addRecords(records);
+        remote.addRecords(records);
         deletedTopics.names().addRecords(records);
         deletedTopics.tombstones().forEach(topicId -> records.add(new MetadataRecord.RemoveTopic(topicId)));
         // Retirements come last, so that an incomplete copy of these records never shows an existing topic as deleted
@@ -386,6 +406,7 @@ public final class MetadataImage {
     private static SecurityImage applySecurityRecord(SecurityImage image, MetadataRecord record) {
         return switch (record) {
             case MetadataRecord.PutUser user -> image.putUser(user.userName(), user.verifiers());
+
             case MetadataRecord.PutQuotas quotas -> image.putQuotas(quotas.entity(), quotas.values());
             case MetadataRecord.SetDecoySecret(UUID secret) -> image.withDecoySecret(secret);
             case MetadataRecord.PutAcl(Acl acl) -> image.setAclPresent(acl, true);
@@ -445,7 +466,12 @@ public final class MetadataImage {
     /** Saves a copy of the defaults for each topic. */
     private static TopicConfig shareDefaults(TopicConfig config, ClusterSettings defaults) {
         return defaults.equals(config.inherited())
-                ? new TopicConfig(config.overrides(), config.hadRetentionLimit(), defaults, config.protectedGroupIds())
+                ? new TopicConfig(
+                        config.overrides(),
+                        config.hadRetentionLimit(),
+                        defaults,
+                        config.protectedGroupIds(),
+                        config.hadCompaction())
                 : config;
     }
 }

@@ -183,4 +183,14 @@ public sealed interface MetadataRecord {
     @WireTag(603)
     @Since(4)
     record SetFirstFlaggedProducerId(long producerId) implements MetadataRecord {}
+
+    /** Sets {@link RemoteImage#bucketName}. */
+    @WireTag(700)
+    @Since(4)
+    record SetBucket(String bucketName) implements MetadataRecord {}
+
+    /** S5. It leaves the partition's version unchanged. */
+    @WireTag(701)
+    @Since(4)
+    record PutRemotePointer(PartitionId partitionId, RemotePointer pointer) implements MetadataRecord {}
 }

@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.clock.HeartbeatSchedule;
 import io.epochlog.replication.clock.MedianClock;
@@ -60,6 +61,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final Participants transactionParticipants;
     private final RetentionChannel retentionChannel;
     private @Nullable ReplicaSet replicas;
+    private @Nullable RemoteStorage remoteStorage;
     /** Whether this broker has leaderships, and neither the controller nor the ISR of any confirms it. */
     private boolean unconfirmed;
 
@@ -136,6 +138,11 @@ public final class ReplicaManager implements LocalReplicas {
                         this::collectHighWatermarks));
     }
 
+    /** Call before {@link #beginIncarnation}. */
+    public void setRemoteStorage(RemoteStorage storage) {
+        remoteStorage = storage;
+    }
+
     public PlannedLosses getPlannedLosses() {
         return plannedLosses;
     }
@@ -159,6 +166,7 @@ public final class ReplicaManager implements LocalReplicas {
                         proposals,
                         plannedLosses,
                         retentionChannel,
+                        remoteStorage,
                         metrics,
                         shared.activities),
                 shared.logHolders,
@@ -239,7 +247,7 @@ public final class ReplicaManager implements LocalReplicas {
                 .forEachLeader(leader -> offsets.put(
                         leader.getPartitionId(),
                         bound == RetentionRequest.Bound.LOG_START
-                                ? leader.getLog().getLogStartOffset()
+                                ? leader.getLogStartOffset()
                                 : leader.getLog().getHighWatermark())));
         offsets.values().removeIf(offset -> offset == 0);
         return offsets;

@@ -18,6 +18,7 @@ import io.epochlog.replication.replica.DeferredLeader;
 import io.epochlog.replication.replica.LineageTruncation;
 import io.epochlog.replication.replica.PrunedEpochs;
 import io.epochlog.replication.replica.RecoveryCandidate;
+import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.replication.replica.Replica;
 import io.epochlog.replication.replica.Role;
 import io.epochlog.runtime.FeatureVersion;
@@ -228,14 +229,25 @@ final class ReplicaSet {
         } else if (leaderIdentity.equals(context.identity())) {
             if (LineageTruncation.isRequiredToLead(replica.getLog(), state)
                     && !LineageTruncation.isElectedOffsetsLog(context, replica.getLog(), state)) {
-                truncateToLineage(replica, state, () -> beginLeadershipWhenStable(replica, state));
+                truncateToLineage(replica, state, () -> restoreUploadedRecords(replica, state));
             } else {
-                beginLeadershipWhenStable(replica, state);
+                restoreUploadedRecords(replica, state);
             }
         } else if (leaderIdentity.brokerId() != context.identity().brokerId()) {
             replica.beginRole(followers.addFollower(replica, leaderIdentity, state));
         }
         // R2: a leadership of this broker's previous incarnation gives no role until the next election.
+    }
+
+    private void restoreUploadedRecords(Replica replica, PartitionState state) {
+        if (!RemoteRestore.isRequired(context, replica.getLog(), state)) {
+            beginLeadershipWhenStable(replica, state);
+            return;
+        }
+        RemoteRestore restore =
+                new RemoteRestore(context, replica, state, () -> beginLeadershipWhenStable(replica, state));
+        replica.beginRole(restore);
+        restore.start();
     }
 
     private void truncateToLineage(Replica replica, PartitionState state, Runnable onDurable) {

@@ -44,6 +44,7 @@ import io.epochlog.storage.common.AdoptionSettings;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.record.CompressionCodecs;
+import io.epochlog.tiering.TieringSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -175,6 +176,7 @@ final class NodeAssembly {
 
     /** Opens the Kafka port after recovery, because a client waits long on a silent broker but not on a refusal. */
     private BooleanSupplier startBroker() {
+        S3Settings bucketSettings = S3Settings.readFrom(config);
         BrokerSettings settings = new BrokerSettings(
                 config.getValue(Catalog.CONTROLLERS),
                 config.getBrokerProfile(),
@@ -186,14 +188,10 @@ final class NodeAssembly {
                 config.applySettings(GroupSettings.DEFAULTS),
                 config.applySettings(KafkaApiSettings.DEFAULTS)
                         .withBrokerConfig(config.getEntries())
-                        .withSecurity(security.settings()));
-        S3Settings bucketSettings = S3Settings.readFrom(config);
-        if (bucketSettings != null) {
-            var _ = new S3ObjectStore(bucketSettings).listKeys("", "", 1).exceptionally(failure -> {
-                LOGGER.error("Cannot use the bucket: {}", failure.getMessage());
-                return List.of();
-            });
-        }
+                        .withSecurity(security.settings()),
+                config.applySettings(TieringSettings.DEFAULTS),
+                bucketSettings == null ? null : new S3ObjectStore(bucketSettings));
+
         List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
         Watchdog watchdog = new Watchdog(exitReport);
         network.setControlAddressListener(watchdog::trackController);

@@ -5,7 +5,8 @@ import java.util.Collections;
 import java.util.List;
 
 /** What a seed draws before its run starts. */
-public record SeedProfile(List<FaultKind> kinds, int initialFeatureVersion, boolean withTransactions) {
+public record SeedProfile(
+        List<FaultKind> kinds, int initialFeatureVersion, boolean withTransactions, boolean withTiering) {
     public boolean hasFaults(FaultKind... requiredKinds) {
         return kinds.containsAll(List.of(requiredKinds));
     }

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: starts a cluster, runs clients under faults with P1 to P4 checked after every step, repairs the faults,
@@ -53,6 +54,7 @@ public final class SeedRun {
     private final Map<String, String> compactionSettings;
     private final ControllerLayout layout;
     private final boolean withTransactions;
+    private final @Nullable TieringWorkload tiering;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
 
@@ -68,6 +70,9 @@ public final class SeedRun {
                 new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant, layout));
         addShards(seed);
         checker = new ReplicaChecker(cluster);
+        tiering = compactionSettings.isEmpty() && TieringWorkload.isEnabled(seed, variant)
+                ? new TieringWorkload(cluster, checker)
+                : null;
     }
 
     /** Uses a generator of its own, so that the counts do not change a seed's other draws. Half of the seeds have one shard everywhere. */
@@ -93,7 +98,8 @@ public final class SeedRun {
 
     public static SeedProfile drawProfile(long seed) {
         SeedRun run = new SeedRun(seed);
-        return new SeedProfile(run.kinds, run.variant.initialFeatureVersion(), run.withTransactions);
+        return new SeedProfile(
+                run.kinds, run.variant.initialFeatureVersion(), run.withTransactions, run.tiering != null);
     }
 
     private void runPhases() {
@@ -121,10 +127,16 @@ public final class SeedRun {
         FaultInjector faults = new FaultInjector(cluster, topic, kinds, checker, restoreOperator);
         actors.forEach(actor -> actor.setFaultsActive(true));
         layout.scheduleGrowth(cluster);
+        if (tiering != null) {
+            tiering.startFaults();
+        }
         variant.runWithUpgrade(cluster, faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");
         actors.forEach(actor -> actor.setFaultsActive(false));
         faults.repairAll();
+        if (tiering != null) {
+            tiering.endFaults();
+        }
 
         awaitProgress("progress", RECOVERY_TIMEOUT_MS, 0);
         awaitQuiescence();
@@ -137,6 +149,9 @@ public final class SeedRun {
             new PartialFailureCheck(cluster, topic, actors, this::awaitPartitionProgress)
                     .runCheck(partialKinds[random.nextInt(partialKinds.length)]);
             awaitQuiescence();
+        }
+        if (tiering != null) {
+            tiering.awaitCompleteBucket(RECOVERY_TIMEOUT_MS);
         }
         checkQuarantines(topic);
         if (topic.config().isCompacted() && random.nextInt(4) == 0) {
@@ -181,6 +196,9 @@ public final class SeedRun {
                 });
         settings.put("max.message.bytes", String.valueOf(ProducerActor.MAX_BATCH_BYTES));
         settings.putAll(compactionSettings);
+        if (tiering != null) {
+            settings.putAll(tiering.drawTopicSettings());
+        }
         return settings;
     }
 

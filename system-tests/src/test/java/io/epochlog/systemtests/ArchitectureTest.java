@@ -31,6 +31,7 @@ class ArchitectureTest {
             "raft",
             "storage",
             "replication",
+            "tiering",
             "controller",
             "groups",
             "wire",
@@ -75,7 +76,16 @@ class ArchitectureTest {
             "groups", List.of("common", "offsets", "transaction", "log", "group", "partition"));
 
     private static final String[] IO_FREE_PACKAGES = expandPackages(
-            "runtime", "metadata", "raft", "storage", "replication", "controller", "groups", "kafka", "broker");
+            "runtime",
+            "metadata",
+            "raft",
+            "storage",
+            "replication",
+            "tiering",
+            "controller",
+            "groups",
+            "kafka",
+            "broker");
 
     /** Members that read a clock, start or block a thread, perform I/O or draw unseeded random numbers. */
     private static final Pattern IMPURE_MEMBER = Pattern.compile(String.join(

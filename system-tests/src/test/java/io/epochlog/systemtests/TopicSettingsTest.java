@@ -136,8 +136,10 @@ class TopicSettingsTest {
     void refusesUnsupportedSettings() {
         CLUSTER.runCommandInJvm("topic", "create", "stamped", "--config", "message.timestamp.type=LogAppendTime")
                 .assertFailure("Only CreateTime");
-        CLUSTER.runCommandInJvm("cluster", "defaults", "--config", "remote.storage.enable=true")
-                .assertFailure("there is no remote storage");
+        CLUSTER.runCommandInJvm("cluster", "defaults", "--config", "remote.log.copy.disable=true")
+                .assertFailure("Only the default");
+        CLUSTER.runCommandInJvm("topic", "create", "tiered", "--config", "remote.storage.enable=true")
+                .assertFailure("set object.store.bucket");
     }
 
     @Test

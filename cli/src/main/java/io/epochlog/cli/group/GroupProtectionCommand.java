@@ -106,6 +106,8 @@ public abstract class GroupProtectionCommand implements Runnable {
                 logStarts.put(
                         replicas.getKey(),
                         replicas.getValue().values().stream()
+                                // With remote storage, a replica reports only its local start.
+                                .filter(_ -> !topic.config().isRemoteStorageEnabled())
                                 .map(ReplicaState::logStartOffset)
                                 .reduce(state.minLogStartOffset(), Math::max));
             }

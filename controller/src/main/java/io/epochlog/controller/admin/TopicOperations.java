@@ -90,6 +90,7 @@ public final class TopicOperations {
         config = config.withDefaults(defaults);
         TopicValidation.checkSettings(
                 request.name().equals(Topic.OFFSETS_TOPIC_NAME), config, image.getFeatureVersion());
+        RemoteOperations.checkSettings(image, request.name(), TopicConfig.DEFAULTS, config);
         List<List<Integer>> manual = request.assignments();
         if (!manual.isEmpty() && (request.partitionCount() != -1 || request.replicationFactor() != -1)) {
             throw new RequestException(
@@ -190,6 +191,7 @@ public final class TopicOperations {
         }
         TopicValidation.checkSettings(
                 topic.isInternal(), config, batch.getImage().getFeatureVersion());
+        RemoteOperations.checkSettings(batch.getImage(), topic.name(), topic.config(), config);
         if (config.getMinInSyncReplicas() > topic.config().getMinInSyncReplicas()) {
             topic.partitions()
                     .forEach(partition -> TopicValidation.checkReplicationFactor(

@@ -78,6 +78,7 @@ record DecodedChange(
                 }
             }
         }
-        return false;
+        // S6: a pointer lets replicas raise their local starts.
+        return record instanceof MetadataRecord.PutRemotePointer;
     }
 }

@@ -217,8 +217,7 @@ public final class DeleteRecordsHandler {
             } else {
                 // A majority of brokers has persisted the deletion, so the leader need not wait for its own copy.
                 leader.raiseMinLogStart(deletion.offset());
-                result.setLowWatermark(
-                        Math.max(deletion.offset(), leader.getLog().getLogStartOffset()));
+                result.setLowWatermark(Math.max(deletion.offset(), leader.getLogStartOffset()));
                 callback.accept(Errors.NONE);
             }
         });

@@ -14,6 +14,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.LeaderListener;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.runtime.Prefetchable;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadResult;
@@ -54,6 +55,9 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     /** The disk read that owns the memory of {@link #heldBatches}. */
     private @Nullable ReadResult heldRead;
+
+    /** Null until the cursor reads below the local start of its current leader. */
+    private @Nullable RemoteReader remoteReader;
 
     private long countedBytes;
 
@@ -171,6 +175,10 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     }
 
     void cancelSubscription() {
+        if (remoteReader != null) {
+            remoteReader.cancelLoad();
+            remoteReader = null;
+        }
         if (leader != null) {
             leader.removeListener(this);
         }
@@ -234,7 +242,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     long countReadableBytes(int sufficientBytes) {
         PartitionLog log = findReadableLog();
         if (log == null) {
-            countedBytes = 0;
+            countedBytes = pollRemoteRecords() ? sufficientBytes : 0;
         } else {
             long sizeBytes = sufficientBytes <= 1 ? sufficientBytes : log.countCommittedBytes(getOffset());
             countedBytes = sizeBytes < 0 ? sufficientBytes : sizeBytes;
@@ -309,6 +317,41 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         } else {
             holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));
         }
+    }
+
+    /** Returns whether the records at the offset are only in the bucket, and their read has ended. Otherwise its end counts as a commit. */
+    boolean pollRemoteRecords() {
+        PartitionLeader servingLeader = findServingLeader();
+        RemoteLog remoteLog = servingLeader == null ? null : servingLeader.getRemoteLog();
+        if (servingLeader == null
+                || remoteLog == null
+                || withheld
+                || !gaps.equals(servingLeader.getGaps())
+                || getOffset() >= getRemoteEndOffset(servingLeader)
+                || getOffset() < servingLeader.getLogStartOffset()) {
+            return false;
+        }
+        if (remoteReader == null) {
+            remoteReader = new RemoteReader(remoteLog, () -> handleCommit(servingLeader));
+        }
+        return remoteReader.pollBlock(getOffset());
+    }
+
+    /** Follows {@link #pollRemoteRecords}. S12: a failed read gives a retriable error. */
+    void selectRemoteRecords(int freeBytes) {
+        RemoteLog.Block block = Objects.requireNonNull(remoteReader).takeBlock(getOffset());
+        if (block == null) {
+            setError(Errors.KAFKA_STORAGE_ERROR);
+            return;
+        }
+        ByteBuffer batches = block.readBatches(
+                getOffset(), getRemoteEndOffset(Objects.requireNonNull(leader)), Math.min(maxBytes, freeBytes));
+        abortedTransactions = readCommitted ? block.listAborts(batches) : List.of();
+        holdRecords(batches);
+    }
+
+    private long getRemoteEndOffset(PartitionLeader servingLeader) {
+        return Math.min(servingLeader.getLog().getLogStartOffset(), getEndOffset(servingLeader.getLog()));
     }
 
     void holdRead(ReadResult result, List<TransactionRange> aborts) {
@@ -459,14 +502,12 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
             if (!confirmed || !checkedLeader.isServing()) {
                 refuseAsNotServing();
             } else if (isOutOfRange(checkedLeader)) {
-                if (fetchOffset >= 0 && getOffset() < checkedLeader.getLog().getLogStartOffset()) {
+                if (fetchOffset >= 0 && getOffset() < checkedLeader.getLogStartOffset()) {
                     listener.handleExpiredPosition(
-                            this,
-                            gaps.countRecords(
-                                    fetchOffset, checkedLeader.getLog().getLogStartOffset()));
+                            this, gaps.countRecords(fetchOffset, checkedLeader.getLogStartOffset()));
                 }
                 if (gaps.isPredecessorPosition(fetchOffset)) {
-                    readOffset = checkedLeader.getLog().getLogStartOffset();
+                    readOffset = checkedLeader.getLogStartOffset();
                 } else {
                     setError(Errors.OFFSET_OUT_OF_RANGE);
                     setLogBounds(checkedLeader);
@@ -494,7 +535,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     private boolean isOutOfRange(PartitionLeader checkedLeader) {
         PartitionLog log = checkedLeader.getLog();
         long offset = getOffset();
-        return offset < log.getLogStartOffset()
+        return offset < checkedLeader.getLogStartOffset()
                 || (offset > log.getHighWatermark()
                         && offset > Math.max(log.getLogEndOffset(), gaps.getMinRecordOffset())
                         && checkedLeader.isEpochCommitted());

@@ -10,7 +10,9 @@ import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.RemotePointer;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.TimestampLookup;
 import java.util.function.BiConsumer;
@@ -205,7 +207,7 @@ public final class OffsetLookupHandler {
         PartitionLog log = leader.getLog();
         if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-            Runnable answer = () -> onFound.accept(describeOffset(log, leader.getEarliestOffset()));
+            Runnable answer = () -> answerEarliestOffset(leader, timestamp, onError, onFound);
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
             long minOffset = state == null ? 0 : state.minLogStartOffset();
             if (minOffset > log.getHighWatermark()
@@ -215,7 +217,7 @@ public final class OffsetLookupHandler {
                 // start. That one is from an earlier epoch, and was durable before this leader began.
                 long offset = leader.getGaps().skipBackward(minOffset);
                 confirmLeadership(leader, onError, () -> onFound.accept(describeOffset(log, offset)));
-            } else if (!leader.isLogStartCommitted() || minOffset > log.getLogStartOffset()) {
+            } else if (!leader.isLogStartCommitted() || minOffset > leader.getLogStartOffset()) {
                 // When its epoch commits, a new leader has replicated its log start and removed the deleted records.
                 confirmHighWatermark(leader, onError, answer);
             } else {
@@ -231,9 +233,24 @@ public final class OffsetLookupHandler {
                     leader, onError, () -> findOffsetByTimestamp(call, leader, timestamp, onError, onFound));
         } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
-            onFound.accept(createAbsentOffset()); // There is no tiered storage.
+            RemotePointer pointer = context.getImage().getRemote().getPointer(leader.getPartitionId());
+            long offset = pointer.endOffset() - (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP ? 1 : 0);
+            onFound.accept(pointer.isEmpty() ? createAbsentOffset() : describeOffset(log, offset));
         } else {
             onError.accept(Errors.UNSUPPORTED_VERSION);
+        }
+    }
+
+    private static void answerEarliestOffset(
+            PartitionLeader leader, long timestamp, Consumer<Errors> onError, Consumer<TimestampLookup.Found> onFound) {
+        PartitionLog log = leader.getLog();
+        long localOffset = Math.min(leader.getGaps().skipForward(log.getLogStartOffset()), leader.getLatestOffset());
+        if (!leader.isLogStartCommitted()) {
+            onError.accept(Errors.OFFSET_NOT_AVAILABLE);
+        } else if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
+            onFound.accept(describeOffset(log, Math.max(localOffset, leader.getEarliestOffset())));
+        } else {
+            onFound.accept(describeOffset(log, leader.getEarliestOffset()));
         }
     }
 
@@ -296,7 +313,6 @@ public final class OffsetLookupHandler {
             Consumer<TimestampLookup.Found> onFound) {
         call.submitDiskRead(onReadEnd -> {
             Consumer<TimestampLookup> completion = lookup -> {
-                onReadEnd.run();
                 if (!leader.isServing()) {
                     onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
                     return;
@@ -307,10 +323,20 @@ public final class OffsetLookupHandler {
                     case TimestampLookup.Interrupted _ -> onError.accept(Errors.OFFSET_NOT_AVAILABLE);
                 }
             };
+            long localStartOffset = leader.getLog().getLogStartOffset();
+            Consumer<TimestampLookup> localCompletion = lookup -> {
+                onReadEnd.run();
+                RemoteLog remoteLog = leader.getRemoteLog();
+                if (remoteLog == null) {
+                    completion.accept(lookup);
+                } else {
+                    remoteLog.extendLookup(timestamp, localStartOffset, lookup, completion);
+                }
+            };
             if (leader.isServing()) {
-                leader.getLog().findOffsetByTimestamp(timestamp, leader.getMaxValidTimestampMs(), completion);
+                leader.getLog().findOffsetByTimestamp(timestamp, leader.getMaxValidTimestampMs(), localCompletion);
             } else {
-                completion.accept(new TimestampLookup.Interrupted());
+                localCompletion.accept(new TimestampLookup.Interrupted());
             }
         });
     }

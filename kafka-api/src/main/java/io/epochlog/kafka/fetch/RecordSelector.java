@@ -72,6 +72,14 @@ final class RecordSelector implements Prefetchable {
             totalBytes += cursor.getRecordBytes();
             PartitionLog log = cursor.getRecordBytes() > 0 ? null : cursor.findReadableLog();
             if (log == null) {
+                if (cursor.getRecordBytes() == 0 && cursor.pollRemoteRecords()) {
+                    cursor.selectRemoteRecords(freeBytes);
+                    if (totalBytes > 0 && cursor.getRecordBytes() > freeBytes) {
+                        cursor.clearRecords();
+                        firstOmitted = firstOmitted == null ? cursor : firstOmitted;
+                    }
+                    totalBytes += cursor.getRecordBytes();
+                }
                 continue;
             }
             int sizeBytes = log.measureCached(

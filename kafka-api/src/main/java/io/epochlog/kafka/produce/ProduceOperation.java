@@ -352,7 +352,7 @@ final class ProduceOperation implements ResponseFrame {
             sequenceReused = reused;
             if (status == AppendResult.Status.COMMITTED) {
                 baseOffset = resultOffset;
-                logStartOffset = Objects.requireNonNull(leader).getLog().getLogStartOffset();
+                logStartOffset = Objects.requireNonNull(leader).getLogStartOffset();
             }
             leader = null;
             owner.context().shards().executeOn(originIndex, this);

@@ -3,6 +3,7 @@ package io.epochlog.metadata.control;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.security.Acl;
 import io.epochlog.metadata.security.QuotaEntity;
 import io.epochlog.metadata.security.ScramVerifier;
@@ -217,6 +218,17 @@ public sealed interface ControllerRequest {
     @WireTag(560)
     @Since(4)
     record ExpireRecords(long timeMs, List<Expiry> expiries) implements ControllerRequest {}
+
+    /** The sender has reached this bucket, so topics may enable remote storage. */
+    @WireTag(700)
+    @Since(4)
+    record RegisterBucket(String bucketName) implements ControllerRequest {}
+
+    /** S5: replaces the pointer of {@code parentAttemptId}, if {@code epoch} is still the partition's. */
+    @WireTag(701)
+    @Since(4)
+    record CommitRemotePointer(PartitionId partitionId, int epoch, long parentAttemptId, RemotePointer pointer)
+            implements ControllerRequest {}
 
     /** A deletion that is due under these limits. */
     record Expiry(DeleteRecords deletion, long retentionMs, long retentionBytes) {

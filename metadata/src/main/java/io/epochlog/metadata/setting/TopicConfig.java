@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param hadRetentionLimit whether earlier settings of the topic had a retention limit
  * @param inherited the cluster-wide defaults, or null for the built-in ones. A change of them is thus a change of each topic
  * @param protectedGroupIds R11: the groups whose unread records may not be deleted, sorted
+ * @param hadCompaction whether earlier settings of the topic had compaction
  */
 public record TopicConfig(
         Map<String, String> overrides,
         @Since(2) boolean hadRetentionLimit,
         @Since(4) @Nullable ClusterSettings inherited,
-        @Since(4) List<String> protectedGroupIds) {
+        @Since(4) List<String> protectedGroupIds,
+        @Since(4) boolean hadCompaction) {
     /** The least number of replicas of a partition. */
     public static final int MIN_REPLICA_COUNT = 3;
 
@@ -32,20 +34,22 @@ public record TopicConfig(
 
     /** Creates the settings of a new topic. */
     public TopicConfig(Map<String, String> overrides) {
-        this(overrides, false, null, List.of());
+        this(overrides, false, null, List.of(), false);
     }
 
     /** Returns the settings that succeed these. */
     public TopicConfig withOverrides(Map<String, String> newOverrides) {
         return newOverrides.equals(overrides)
                 ? this
-                : new TopicConfig(newOverrides, mayHaveExpiredRecords(), inherited, protectedGroupIds);
+                : new TopicConfig(
+                        newOverrides, mayHaveExpiredRecords(), inherited, protectedGroupIds, mayHaveCompactedRecords());
     }
 
     public TopicConfig withDefaults(ClusterSettings defaults) {
         return defaults.equals(getDefaults())
                 ? this
-                : new TopicConfig(overrides, mayHaveExpiredRecords(), defaults, protectedGroupIds);
+                : new TopicConfig(
+                        overrides, mayHaveExpiredRecords(), defaults, protectedGroupIds, mayHaveCompactedRecords());
     }
 
     /** Returns these settings without {@code resetKeys} and with {@code settings}, or throws an {@link IllegalArgumentException}. */
@@ -74,7 +78,8 @@ public record TopicConfig(
                 inherited,
                 (enabled ? Stream.concat(others, Stream.of(groupId)) : others)
                         .sorted()
-                        .toList());
+                        .toList(),
+                hadCompaction);
     }
 
     public ClusterSettings getDefaults() {
@@ -109,6 +114,30 @@ public record TopicConfig(
 
     public boolean isCompacted() {
         return getValue(TopicSetting.CLEANUP_POLICY).contains("compact");
+    }
+
+    /** The replicas of such a topic hold different bytes, so none can verify another's upload. */
+    public boolean mayHaveCompactedRecords() {
+        return hadCompaction || isCompacted();
+    }
+
+    public boolean isRemoteStorageEnabled() {
+        return Boolean.parseBoolean(getValue(TopicSetting.REMOTE_STORAGE_ENABLE));
+    }
+
+    /** Returns whether replicas may drop the local copies of uploaded records. */
+    public boolean hasLocalRetention() {
+        return isRemoteStorageEnabled() && (getLocalRetentionMs() >= 0 || getLocalRetentionBytes() >= 0);
+    }
+
+    /** Returns -1 for no limit. */
+    public long getLocalRetentionMs() {
+        return Math.max(-1, Long.parseLong(getValue(TopicSetting.LOCAL_RETENTION_MS)));
+    }
+
+    /** Returns -1 for no limit. */
+    public long getLocalRetentionBytes() {
+        return Math.max(-1, Long.parseLong(getValue(TopicSetting.LOCAL_RETENTION_BYTES)));
     }
 
     public long getDeleteRetentionMs() {

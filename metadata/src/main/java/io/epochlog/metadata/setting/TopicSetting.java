@@ -124,44 +124,40 @@ public enum TopicSetting {
             "remote.storage.enable",
             "remote.storage.enable",
             "false",
-            SettingType.FALSE,
-            TopicSetting.NO_REMOTE_STORAGE),
+            SettingType.BOOLEAN,
+            "Whether records are copied to the brokers' bucket. It cannot be turned off again."),
     LOCAL_RETENTION_MS(
             "local.retention.ms",
             "log.local.retention.ms",
             "-2",
-            SettingType.createConstant(-2),
-            TopicSetting.NO_REMOTE_STORAGE),
+            SettingType.createLong(-2),
+            "Milliseconds after which uploaded records may be kept only in the bucket; -1 or -2 for never."),
     LOCAL_RETENTION_BYTES(
             "local.retention.bytes",
             "log.local.retention.bytes",
             "-2",
-            SettingType.createConstant(-2),
-            TopicSetting.NO_REMOTE_STORAGE),
+            SettingType.createLong(-2),
+            "Bytes per partition above which uploaded records may be kept only in the bucket; -1 or -2 for never."),
     REMOTE_LOG_COPY_DISABLE(
             "remote.log.copy.disable",
             "remote.log.copy.disable",
             "false",
             SettingType.FALSE,
-            TopicSetting.NO_REMOTE_STORAGE),
+            TopicSetting.FIXED_UPLOADS),
     REMOTE_LOG_DELETE_ON_DISABLE(
             "remote.log.delete.on.disable",
             "remote.log.delete.on.disable",
             "false",
             SettingType.FALSE,
-            TopicSetting.NO_REMOTE_STORAGE),
+            TopicSetting.FIXED_UPLOADS),
     REMOTE_COPY_LAG_MS(
-            "remote.copy.lag.ms",
-            "remote.copy.lag.ms",
-            "0",
-            SettingType.createConstant(0),
-            TopicSetting.NO_REMOTE_STORAGE),
+            "remote.copy.lag.ms", "remote.copy.lag.ms", "0", SettingType.createConstant(0), TopicSetting.FIXED_UPLOADS),
     REMOTE_COPY_LAG_BYTES(
             "remote.copy.lag.bytes",
             "remote.copy.lag.bytes",
             "-1",
             SettingType.createConstant(-1),
-            TopicSetting.NO_REMOTE_STORAGE),
+            TopicSetting.FIXED_UPLOADS),
     MESSAGE_DOWNCONVERSION_ENABLE(
             "message.downconversion.enable", "log.message.downconversion.enable", "true", SettingType.BOOLEAN),
     ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(
@@ -171,8 +167,8 @@ public enum TopicSetting {
             SettingType.FALSE,
             "Only false: there are no share groups, whose rejected records the topic would keep.");
 
-    private static final String NO_REMOTE_STORAGE =
-            "Only the default: there is no remote storage, so retention.ms and retention.bytes alone limit what is kept.";
+    private static final String FIXED_UPLOADS =
+            "Only the default: remote storage, once enabled, uploads every record without a further delay.";
 
     private final String key;
     private final String clusterKey;

@@ -14,13 +14,12 @@ class TopicSettingTest {
     @ParameterizedTest
     @CsvSource({
         "message.timestamp.type,LogAppendTime,CreateTime",
-        "remote.storage.enable,true,false",
         "remote.log.copy.disable,true,false",
         "remote.log.delete.on.disable,true,false",
         "remote.copy.lag.ms,1000,0",
         "remote.copy.lag.bytes,1000,-1",
-        "local.retention.ms,1000,-2",
-        "local.retention.bytes,-1,-2",
+        "local.retention.ms,-3,1000",
+        "local.retention.bytes,-3,-1",
         "file.delete.delay.ms,86400000,1000",
         "errors.deadletterqueue.group.enable,true,false"
     })

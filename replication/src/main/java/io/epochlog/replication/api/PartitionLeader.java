@@ -26,6 +26,19 @@ public interface PartitionLeader {
      */
     PartitionLog getLog();
 
+    /** Returns null unless the topic has remote storage. */
+    @Nullable
+    RemoteLog getRemoteLog();
+
+    /** Returns the offset below which the metadata has deleted the records. */
+    long getDeletedOffset();
+
+    /** Returns where the records begin, in the local log or in the bucket. */
+    default long getLogStartOffset() {
+        long localStartOffset = getLog().getLogStartOffset();
+        return getRemoteLog() == null ? localStartOffset : Math.min(localStartOffset, getDeletedOffset());
+    }
+
     /** Returns whether the leadership is over for good. */
     boolean hasEnded();
 
@@ -132,7 +145,7 @@ public interface PartitionLeader {
 
     /** Returns the log start for clients: the offset of the first record, or the latest offset if there is none. */
     default long getEarliestOffset() {
-        return Math.min(getGaps().skipForward(getLog().getLogStartOffset()), getLatestOffset());
+        return Math.min(getGaps().skipForward(getLogStartOffset()), getLatestOffset());
     }
 
     /** Asks the controller for a new epoch with the same leader, at most once a second. Requires a gap. */

@@ -6,6 +6,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.clock.HeartbeatSchedule;
 import io.epochlog.replication.clock.MedianClock;
@@ -15,6 +16,8 @@ import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What the roles of one shard in one incarnation share. */
 public record ReplicationContext(
@@ -31,6 +34,7 @@ public record ReplicationContext(
         ProposalSender proposals,
         PlannedLosses plannedLosses,
         RetentionChannel retentionChannel,
+        @Nullable RemoteStorage remoteStorage,
         ReplicationMetrics metrics,
         ShardActivities activities) {
     public EventLoop getLoop() {
@@ -40,6 +44,11 @@ public record ReplicationContext(
     /** Returns whether the metadata names this shard for the broker's replica. */
     public boolean isAssignedHere(PartitionState state) {
         return state.getShardIndex(identity.brokerId()) == runtime.shardIndex();
+    }
+
+    /** Only topics with remote storage need it. */
+    public RemoteStorage getRemoteStorage() {
+        return Objects.requireNonNull(remoteStorage);
     }
 
     public boolean isConfirmedByController() {

@@ -38,6 +38,10 @@ final class DeletionValidator {
         if (topic == null || state == null) {
             return 0;
         }
+        if (topic.config().isRemoteStorageEnabled()) {
+            // S7. Such a topic needs feature version 4, at which the metadata has every expiry.
+            return Math.max(state.minLogStartOffset(), image.getDroppableEndOffset(log.getPartitionId()));
+        }
         return topic.isInternal() || topic.config().mayHaveExpiredRecords()
                 ? Long.MAX_VALUE
                 : state.minLogStartOffset();

@@ -13,6 +13,7 @@ import io.epochlog.replication.api.AppendCallback;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.LeaderListener;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.replication.append.BatchLimits;
 import io.epochlog.replication.common.PrefetchBatch;
 import io.epochlog.replication.common.ReplicationContext;
@@ -60,6 +61,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
     private long minLogStartOffset;
+    private @Nullable RemoteLog remoteLog;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long lastAppendMs;
     private Phase phase = Phase.STARTING;
@@ -114,6 +116,16 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     }
 
     @Override
+    public @Nullable RemoteLog getRemoteLog() {
+        return remoteLog;
+    }
+
+    @Override
+    public long getDeletedOffset() {
+        return minLogStartOffset;
+    }
+
+    @Override
     public boolean hasEnded() {
         return authority == Authority.ENDED;
     }
@@ -135,7 +147,9 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public boolean isLogStartCommitted() {
-        return isEpochCommitted() || !config.mayHaveExpiredRecords() || log.getLogStartOffset() <= minLogStartOffset;
+        return remoteLog != null
+                ? remoteLog.isLogStartKnown()
+                : isEpochCommitted() || !config.mayHaveExpiredRecords() || log.getLogStartOffset() <= minLogStartOffset;
     }
 
     @Override
@@ -290,6 +304,9 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         config = topic.config();
         limits = BatchLimits.createFor(topic);
         internal = topic.isInternal();
+        if (remoteLog == null && config.isRemoteStorageEnabled()) {
+            remoteLog = context.getRemoteStorage().openLog(this);
+        }
         minInSyncCount = config.getMinInSyncReplicas();
         getLog().setMaxTimestampAheadMs(config.getMaxTimestampAheadMs());
         leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit());
@@ -597,6 +614,9 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     public void raiseMinLogStart(long offset) {
         minLogStartOffset = Math.max(minLogStartOffset, offset);
         removeDeletedRecords();
+        if (remoteLog != null && !hasEnded()) {
+            listeners.notifyListeners(LeaderListener::handleLogStartChange);
+        }
     }
 
     private void advanceHighWatermark() {

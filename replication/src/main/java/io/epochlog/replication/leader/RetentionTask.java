@@ -5,6 +5,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.setting.TopicConfig;
+import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.common.ReplicationContext;
@@ -138,11 +139,10 @@ public final class RetentionTask {
             if (leader.getLog().getEndPosition().epoch() == leader.getEpoch()
                     && (releaseAllowed || config.protectedGroupIds().isEmpty())) {
                 long offset = Math.max(
-                        findDueOffset(
-                                leader.getLog(), stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
+                        findDueOffset(leader, stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
                 // A follower with a full disk needs the expiry before it can copy anything.
-                if (offset > leader.getLog().getLogStartOffset()
+                if (offset > leader.getLogStartOffset()
                         && (!leader.getLog().isLogStartInUse() || leader.hasFullFollower())) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
@@ -154,14 +154,26 @@ public final class RetentionTask {
     private boolean isUrgent(Expiry expiry) {
         Leader leader = expiry.leader();
         long overdueOffset = findDueOffset(
-                leader.getLog(),
+                leader,
                 expiry.timeMs(),
                 ExpiryPacer.addTolerance(expiry.config().getRetentionMs()),
                 ExpiryPacer.addTolerance(computeRetainedBytes(leader)));
-        return overdueOffset > leader.getLog().getLogStartOffset() || leader.hasFullFollower();
+        return overdueOffset > leader.getLogStartOffset() || leader.hasFullFollower();
     }
 
-    private static long findDueOffset(PartitionLog log, OptionalLong timeMs, long retentionMs, long retentionBytes) {
+    /** S8: a local result at the local start says nothing about the records before it. */
+    private static long findDueOffset(Leader leader, OptionalLong timeMs, long retentionMs, long retentionBytes) {
+        long offset = findLocalDueOffset(leader.getLog(), timeMs, retentionMs, retentionBytes);
+        RemoteLog remoteLog = leader.getRemoteLog();
+        return remoteLog == null || offset > leader.getLog().getLogStartOffset()
+                ? offset
+                : remoteLog.findRetentionOffset(
+                        timeMs.isEmpty() || retentionMs < 0 ? Long.MIN_VALUE : timeMs.getAsLong() - retentionMs,
+                        retentionBytes);
+    }
+
+    private static long findLocalDueOffset(
+            PartitionLog log, OptionalLong timeMs, long retentionMs, long retentionBytes) {
         long offset = log.findRetentionOffset(0, -1, retentionBytes);
         return timeMs.isEmpty() || retentionMs < 0
                 ? offset
@@ -216,9 +228,7 @@ public final class RetentionTask {
         }
 
         boolean isCurrent() {
-            return !leader.hasEnded()
-                    && leader.getConfig().equals(config)
-                    && offset > leader.getLog().getLogStartOffset();
+            return !leader.hasEnded() && leader.getConfig().equals(config) && offset > leader.getLogStartOffset();
         }
 
         Expiry applyLimit(Map<PartitionId, Long> releasedOffsets) {

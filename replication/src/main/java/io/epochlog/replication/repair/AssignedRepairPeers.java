@@ -116,7 +116,15 @@ public final class AssignedRepairPeers implements RepairPeers {
         // Only a leader is certain to hold the copies that replace the deleted commits of an offsets log.
         return topic.isInternal()
                 ? replicas.findLeader(partitionId) != null
-                : topic.config().mayHaveExpiredRecords() || offset <= state.minLogStartOffset();
+                : topic.config().mayHaveExpiredRecords()
+                        || offset
+                                <= Math.max(
+                                        state.minLogStartOffset(),
+                                        controller
+                                                .getImage()
+                                                .getRemote()
+                                                .getPointer(partitionId)
+                                                .endOffset());
     }
 
     /** A follower cannot rely on its ISR membership, because its metadata can be stale. */

@@ -4,6 +4,7 @@ import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.common.ReplicationContext;
@@ -46,7 +47,9 @@ public final class DivergenceLookup {
         lostLineageEpoch = state == null || state.getGaps().findRemovalOffset(epoch) < Long.MAX_VALUE
                 ? 0
                 : Math.min(state.lastForcedEpoch(), getFirstEpochOfGeneration());
-        lostLineageResult = new LogPosition(epoch, log.getLogStartOffset());
+        RemotePointer pointer = context.controller().getImage().getRemote().getPointer(log.getPartitionId());
+        lostLineageResult = new LogPosition(
+                epoch, Math.min(log.getLogStartOffset(), pointer.isEmpty() ? Long.MAX_VALUE : pointer.startOffset()));
         start(epoch);
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.replication.transaction;
 
+import io.epochlog.metadata.RemotePointer;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.transaction.TransactionReply.Status;
@@ -110,6 +111,15 @@ final class Participant {
                 reply -> {
                     if (leader.hasEnded() || !open.equals(transactions.findOpenTransaction(open.producerId()))) {
                         callback.accept(TransactionReply.RETRY);
+                        return;
+                    }
+                    RemotePointer pointer = leader.getRemoteLog() == null
+                            ? RemotePointer.NONE
+                            : leader.getRemoteLog().getPointer();
+                    if (pointer.containsOffset(open.firstOffset())
+                            && (reply.status() == Status.NO_TRANSACTION || reply.status() == Status.UNKNOWN_OUTCOME)) {
+                        // S17: a forced election has removed the marker, whose outcome the uploaded records keep.
+                        appendMarker(producer, !pointer.abortMarkerOffsets().containsKey(open.producerId()), callback);
                         return;
                     }
                     switch (reply.status()) {

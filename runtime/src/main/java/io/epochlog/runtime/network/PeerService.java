@@ -23,5 +23,7 @@ public enum PeerService {
     /** The command {@code cluster init}, in the name of any node, to a controller. */
     INITIALIZATION,
     /** Broker to broker: an OffsetFetch for the group's coordinator. */
-    OFFSET_FETCH
+    OFFSET_FETCH,
+    /** Leader to follower: the verification of an upload. */
+    TIERING
 }

@@ -16,6 +16,7 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.common.AdoptionSettings;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.tiering.TieringSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -123,6 +124,7 @@ public final class Catalog {
     static {
         SecurityCatalog.SETTINGS.forEach(Catalog::addSetting);
         ObjectStoreCatalog.SETTINGS.forEach(Catalog::addSetting);
+        defineTieringSettings();
         defineClientSettings();
         defineStorageSettings();
         defineBrokerSettings();
@@ -156,6 +158,25 @@ public final class Catalog {
                             setting.description()));
         }
         return table.toString();
+    }
+
+    private static void defineTieringSettings() {
+        Section tiering = new Section(TieringSettings.DEFAULTS);
+        tiering.expose(
+                "object.store.object.bytes",
+                "objectBytes",
+                createRange("bytes", KIB, 256 * MIB),
+                "The size at which a partition's records are uploaded. Two such objects are on the heap at once.");
+        tiering.expose(
+                "object.store.upload.delay.ms",
+                "uploadDelayMs",
+                createMillis(0),
+                "How long a record waits for that size. Each upload takes four PUT requests.");
+        tiering.expose(
+                "object.store.cache.bytes",
+                "cacheBytes",
+                createRange("bytes", 16 * MIB, 64 * GIB),
+                "The heap for records that consumers read from the bucket. Raise -Xmx by the same amount.");
     }
 
     private static void defineClientSettings() {

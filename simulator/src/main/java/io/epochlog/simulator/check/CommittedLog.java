@@ -40,6 +40,7 @@ public final class CommittedLog {
     private long endOffset;
     private int forcedEpoch = -1;
     private long highestLogStartOffset;
+    private long highestDeletedOffset;
     private long deletedOffset;
     private int deletionEpoch;
 
@@ -55,6 +56,12 @@ public final class CommittedLog {
         return endOffset;
     }
 
+    /** Returns the offset below which records are deleted in both tiers. */
+    public long getHighestDeletedOffset() {
+        return highestDeletedOffset;
+    }
+
+    /** Returns the highest local start, below which a leader compares retries only by their digests. */
     public long getHighestLogStartOffset() {
         return highestLogStartOffset;
     }
@@ -125,6 +132,10 @@ public final class CommittedLog {
         return epoch >= forcedEpoch;
     }
 
+    public void recordDeletedOffset(long offset) {
+        highestDeletedOffset = Math.max(highestDeletedOffset, offset);
+    }
+
     public void recordLogStart(long offset) {
         highestLogStartOffset = Math.max(highestLogStartOffset, offset);
     }
@@ -140,11 +151,16 @@ public final class CommittedLog {
 
     /** Checks that the leader of an epoch after a deletion exposes no deleted record. */
     public void checkDeletion(int brokerId, PartitionLog log) {
+        checkDeletion(brokerId, log, log.getLogStartOffset());
+    }
+
+    /** The same for a leader whose records begin at {@code logStartOffset}, in either tier. */
+    public void checkDeletion(int brokerId, PartitionLog log, long logStartOffset) {
         if (log.getEndPosition().epoch() > deletionEpoch
-                && log.getLogStartOffset() < Math.min(deletedOffset, log.getHighWatermark())) {
+                && logStartOffset < Math.min(deletedOffset, log.getHighWatermark())) {
             throw createViolation(
                     "deletion",
-                    "leader=" + brokerId + " has logStartOffset=" + log.getLogStartOffset() + ", below deletedOffset="
+                    "leader=" + brokerId + " has logStartOffset=" + logStartOffset + ", below deletedOffset="
                             + deletedOffset);
         }
     }
@@ -243,6 +259,10 @@ public final class CommittedLog {
         }
         checkOrder(offsetsByRecordId.lowerEntry(recordId), Map.entry(recordId, offset));
         checkOrder(Map.entry(recordId, offset), offsetsByRecordId.higherEntry(recordId));
+    }
+
+    public int findCommittedEpochAt(long offset) {
+        return committedHistory.findEpochAt(offset);
     }
 
     /** Returns the epoch that {@code history} has at {@code offset}, or that was committed there if it has pruned that. */

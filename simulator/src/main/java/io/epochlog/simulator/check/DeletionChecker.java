@@ -6,7 +6,6 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochEntry;
-import io.epochlog.storage.epoch.EpochHistory;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -94,13 +93,11 @@ public final class DeletionChecker {
         }
     }
 
-    void checkLogStart(String source, PartitionLog log, EpochHistory history) {
-        long startOffset = log.getLogStartOffset();
-        ObservedLog observed = getLog(log.getPartitionId());
-        Map<TopicConfig, Long> endTimes =
-                settingsEndTimes.get(log.getPartitionId().topicId());
-        Map.Entry<Long, Batch> lastDeleted =
-                observed.getBatches(history.findEpochAt(startOffset - 1)).lowerEntry(startOffset);
+    /** {@code epoch} is that of the record before {@code startOffset}. */
+    void checkLogStart(String source, PartitionId partitionId, long startOffset, int epoch) {
+        ObservedLog observed = getLog(partitionId);
+        Map<TopicConfig, Long> endTimes = settingsEndTimes.get(partitionId.topicId());
+        Map.Entry<Long, Batch> lastDeleted = observed.getBatches(epoch).lowerEntry(startOffset);
         if (endTimes == null || lastDeleted == null || startOffset <= observed.requestedOffset) {
             return;
         }
@@ -114,7 +111,7 @@ public final class DeletionChecker {
                                 Math.min(settings.getValue(), trueTimeMs.getAsLong())))) {
             throw new PromiseViolation(
                     "P1",
-                    log.getPartitionId(),
+                    partitionId,
                     source + " deleted the records below offset=" + startOffset + ", but " + batch
                             + " was never due under settingsEndTimes=" + endTimes);
         }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaChecker {
     private final SimulatedCluster cluster;
     private final DeletionChecker deletionChecker;
+    private final BucketChecker bucketChecker;
     private final NameReuseChecker nameReuseChecker = new NameReuseChecker();
     private final Map<PartitionId, ObservedPartition> partitions = new LinkedHashMap<>();
     private final Map<Integer, BrokerView> views = new HashMap<>();
@@ -34,6 +35,7 @@ public final class ReplicaChecker {
     public ReplicaChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
         deletionChecker = new DeletionChecker(cluster.getSimulation()::getNowMs);
+        bucketChecker = new BucketChecker(cluster, deletionChecker, this::getCommittedLog);
         cluster.getSimulation().addStepHook(this::checkAllReplicas);
     }
 
@@ -45,9 +47,14 @@ public final class ReplicaChecker {
         return deletionChecker;
     }
 
+    public BucketChecker getBucketChecker() {
+        return bucketChecker;
+    }
+
     public void checkAllReplicas() {
         nameReuseChecker.checkOffsets();
         deletionChecker.recordImage(cluster.getImage());
+        bucketChecker.checkChanges();
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             if (!broker.node().isServing()) {
                 BrokerView lastView = views.remove(broker.getBrokerId());
@@ -232,10 +239,7 @@ public final class ReplicaChecker {
                 recordAppends(Math.max(end.offset(), log.getLogStartOffset()));
             }
             committed.getCompaction().recordState(log.getCompaction().getState());
-            if (log.getLogStartOffset() != checkedLogStartOffset) {
-                checkedLogStartOffset = log.getLogStartOffset();
-                deletionChecker.checkLogStart(name, log, log.getEpochHistory());
-            }
+            checkDeletedRecords();
             committed.getRemovedRecords().recordLogStart(log);
             // The other checks take a pruned epoch from the committed history, and so would not notice this.
             if (log.getEpochHistory().getStartOffset() > log.getLogStartOffset()) {
@@ -269,6 +273,21 @@ public final class ReplicaChecker {
             checkCommittedPrefix();
         }
 
+        /** A local start deletes no record that the bucket holds durably, but the start that a leader shows to clients does. */
+        private void checkDeletedRecords() {
+            PartitionId partitionId = log.getPartitionId();
+            long offset = log.getLogStartOffset();
+            if (offset <= bucketChecker.getDroppableEndOffset(partitionId)) {
+                offset = leader == null ? 0 : leader.getLogStartOffset();
+            }
+            if (offset != checkedLogStartOffset) {
+                checkedLogStartOffset = offset;
+                committed.recordDeletedOffset(offset);
+                deletionChecker.checkLogStart(
+                        name, partitionId, offset, committed.findEpochAt(log.getEpochHistory(), offset - 1));
+            }
+        }
+
         /** A log that ends below the horizon starts again empty. R2: a recorded ISR member has reported it as lost before. */
         private boolean isCompactionRebuild(LogPosition newEnd) {
             return newEnd.equals(LogPosition.EMPTY)
@@ -291,13 +310,15 @@ public final class ReplicaChecker {
             int forcedEpoch = Objects.requireNonNull(state).lastForcedEpoch();
             if (forcedEpoch > committed.getForcedEpoch()) {
                 committed.applyForcedElection(forcedEpoch, log);
+                bucketChecker.checkForcedElection(
+                        log.getPartitionId(), broker.node().getController().getImage());
                 recordEvent("leads after a forced election; committed=" + committed.getEndOffset());
             }
             if (!committed.coversEpoch(leader.getEpoch())) {
                 return;
             }
             committed.checkLeader(broker.getBrokerId(), log);
-            committed.checkDeletion(broker.getBrokerId(), log);
+            committed.checkDeletion(broker.getBrokerId(), log, leader.getLogStartOffset());
             long highWatermark = log.getHighWatermark();
             if (leader.isEpochCommitted()) {
                 Map<Integer, Long> offsets = partition.durableOffsets.getOrDefault(leader.getEpoch(), Map.of());

@@ -330,7 +330,7 @@ public final class ConsumerActor extends ClientActor {
                 return;
             }
             if (error != Errors.NONE) {
-                boolean outOfRange = position < committed.getHighestLogStartOffset();
+                boolean outOfRange = position < committed.getHighestDeletedOffset();
                 if (error != Errors.OFFSET_OUT_OF_RANGE || !outOfRange) {
                     throw committed.createViolation("P3", ConsumerActor.this + " got error=" + error);
                 }

@@ -9,11 +9,14 @@ import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.objectstore.ObjectStore;
 import io.epochlog.storage.common.AdoptionSettings;
 import io.epochlog.storage.common.ScrubSettings;
 import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.tiering.TieringSettings;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Settings of simulated nodes: production timeouts, with sizes so small that a short run passes every size limit. */
 public record NodeSettings(
@@ -91,7 +94,7 @@ public record NodeSettings(
                 layout);
     }
 
-    BrokerSettings createBrokerSettings(int brokerId) {
+    BrokerSettings createBrokerSettings(int brokerId, @Nullable ObjectStore objectStore) {
         String host = "broker" + brokerId;
         return new BrokerSettings(
                 layout.listConfiguredEndpoints(brokerId),
@@ -101,6 +104,8 @@ public record NodeSettings(
                 ControllerClientSettings.DEFAULTS,
                 replication,
                 GROUPS,
-                kafkaApi);
+                kafkaApi,
+                TieringSettings.TINY,
+                objectStore);
     }
 }

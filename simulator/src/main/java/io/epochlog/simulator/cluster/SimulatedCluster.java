@@ -20,6 +20,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.file.IdentityFiles;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
+import io.epochlog.testkit.SimulatedObjectStore;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,6 +57,7 @@ public final class SimulatedCluster {
     private final Map<Integer, Integer> identityFlipCounts = new TreeMap<>();
 
     private final Map<Integer, List<Integer>> offlineShardsByBrokerId = new TreeMap<>();
+    private @Nullable SimulatedObjectStore objectStore;
     private boolean recovering;
     private boolean initialized;
 
@@ -79,6 +81,15 @@ public final class SimulatedCluster {
 
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    /** Gives the brokers a bucket, from their next start on. */
+    public void addObjectStore() {
+        objectStore = new SimulatedObjectStore(simulation, simulation.getSeed());
+    }
+
+    public @Nullable SimulatedObjectStore findObjectStore() {
+        return objectStore;
     }
 
     public Timeline getTimeline() {
@@ -177,7 +188,7 @@ public final class SimulatedCluster {
 
     private void startBroker(SimulatedNode machine, NodeRuntime firstRuntime) {
         int brokerId = machine.getNodeId();
-        BrokerSettings brokerSettings = settings.createBrokerSettings(brokerId)
+        BrokerSettings brokerSettings = settings.createBrokerSettings(brokerId, objectStore)
                 .withShards(machine.getShardCount(), offlineShardsByBrokerId.getOrDefault(brokerId, List.of()));
         List<NodeRuntime> runtimes = brokerSettings.profile().listOnlineShardIndexes().stream()
                 .map(shardIndex -> shardIndex == 0 ? firstRuntime : machine.startShard(firstRuntime, shardIndex))
@@ -247,7 +258,8 @@ public final class SimulatedCluster {
         controllerIds.forEach(nodeId -> simulation.getNode(nodeId).kill());
         Map<Integer, Endpoint> endpoints = new TreeMap<>();
         brokerIds.forEach(brokerId -> endpoints.put(
-                brokerId, settings.createBrokerSettings(brokerId).profile().peerEndpoint()));
+                brokerId,
+                settings.createBrokerSettings(brokerId, null).profile().peerEndpoint()));
         ClusterRecovery.Options options = new ClusterRecovery.Options(
                 settings.layout().listConfiguredEndpoints(controllerId),
                 settings.raft(),
@@ -294,7 +306,11 @@ public final class SimulatedCluster {
         if (!initialized) {
             initializeCluster().join();
         }
-        simulation.runUntil(this::isHealthy, 20_000);
+        simulation.runUntil(
+                () -> isHealthy()
+                        && (objectStore == null
+                                || !getImage().getRemote().bucketName().isEmpty()),
+                20_000);
     }
 
     /** Sends an operator's request through a broker, if that broker is running. */

@@ -1,5 +1,7 @@
 package io.epochlog.simulator.mutation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochlog.kafka.codec.FetchResult;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
@@ -10,6 +12,8 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.Mailbox;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.producer.SequenceCheck;
+import io.epochlog.tiering.format.AttemptId;
+import io.epochlog.tiering.format.ObjectNames;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -17,12 +21,29 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Deliberately incorrect code that patched production classes call. */
 public final class MutantCode {
 
     private MutantCode() {}
+
+    public static String formatNameWithoutAttempt(long offset, AttemptId attempt, String kind) {
+        return ObjectNames.formatName(offset, new AttemptId(1, 0), kind);
+    }
+
+    public static CompletableFuture<Void> skipCall(Object receiver, Object first, Object second) {
+        return completedFuture(null);
+    }
+
+    public static CompletableFuture<Void> skipAdoption(Object commits, int epoch, Object condition) {
+        return completedFuture(null);
+    }
+
+    public static CompletableFuture<Void> skipDurability(Object commits, Object pointer) {
+        return completedFuture(null);
+    }
 
     /** Identifies an ISR member by its broker ID alone. */
     public static List<BrokerIncarnation> listCandidatesByBrokerId(MetadataImage image, PartitionState partition) {

@@ -229,6 +229,42 @@ enum Mutation {
                                     MethodTypeDesc.of(ConstantDescs.CD_long))),
             Patch.overrideResult(
                     "replication.follower.FollowerCompaction#handleLeaderState -> isBehindHorizonOf", false)),
+    S1_UPLOAD_PASSES_STABLE_OFFSET(
+            Patch.renameCall("tiering.Uploader#getUploadLimit -> getStableOffset", "getLogEndOffset"),
+            Patch.renameCall("tiering.DataObjectBuilder#addBlock -> getStableOffset", "getLogEndOffset")),
+    S2_ATTEMPTS_SHARE_KEYS(
+            Patch.redirectCall("tiering.ObjectWriter#formatName -> formatName", "formatNameWithoutAttempt")),
+    S4_COMMIT_WITHOUT_VERIFICATION(
+            "damaged object", Patch.redirectCall("tiering.Uploader#verifyAndCommit -> verifyObjects", "skipCall")),
+    S5_COMMIT_IGNORES_EPOCH_AND_PARENT(
+            Patch.overrideResult("controller.admin.RemoteOperations#commitPointer -> isCurrent", true)),
+    S6_LEADER_IGNORES_MARKERS(
+            Patch.overrideResult("replication.replica.RemoteRestore#isRequired -> mayHaveLostPointer", false),
+            Patch.redirectCall("tiering.LogMaintenance#adoptLostPointer -> adoptLostPointer", "skipAdoption")),
+    S7_DROP_WITHOUT_DURABLE_POINTER(
+            "deleted the records below",
+            Patch.redirectCall("tiering.LogMaintenance#makeLatestDurable -> makeDurable", "skipDurability")),
+    S7_LOCAL_START_IS_LOG_START(Patch.replaceCall(
+            "replication.api.PartitionLeader#getLogStartOffset -> getRemoteLog",
+            (code, _) -> code.pop().aconst_null())),
+    S8_LOCAL_START_EXPIRES(
+            "deleted the records below",
+            Patch.replaceCall(
+                    "replication.leader.RetentionTask#findDueOffset -> getRemoteLog",
+                    (code, _) -> code.pop().aconst_null())),
+    S9_LATER_ATTEMPTS_ARE_DELETED(
+            "missing or short object",
+            Patch.overrideResult("tiering.GarbageCollector$Sweep#isGarbage -> precedesRoot", true)),
+    S9_NO_GARBAGE_IS_DELETED(
+            "unusedKeys", Patch.overrideResult("tiering.GarbageCollector$Sweep#isGarbage -> precedesRoot", false)),
+    S11_FORCED_LEADER_IGNORES_BUCKET(
+            "removed the uploaded records",
+            Patch.overrideResult("replication.ReplicaSet#restoreUploadedRecords -> isRequired", false)),
+    S12_READS_ARE_NOT_VERIFIED(Patch.overrideResult("tiering.PartitionObjects#checkContent -> matchesBytes", true)),
+    S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
+            "kafka.fetch.FetchCursor#selectRemoteRecords -> listAborts",
+            (code, _) -> code.pop2()
+                    .invokestatic(ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true))),
     LINEAGE_IGNORED(
             "was told to continue",
             Patch.overrideResult("replication.replica.DivergenceLookup#searchLineage -> isEmpty", true));
@@ -252,7 +288,8 @@ enum Mutation {
      * and transactions; most from 75,000,000 do.
      */
     IntStream streamSeeds() {
-        return IntStream.iterate(name().startsWith("COMPACTION_") ? 75_000_001 : 1, seed -> seed + 1)
+        int firstSeed = name().startsWith("COMPACTION_") ? 75_000_001 : 1;
+        return IntStream.iterate(name().matches("S\\d+_.*") ? 83_000_001 : firstSeed, seed -> seed + 1)
                 .filter(seed -> isReachableIn(SeedRun.drawProfile(seed)));
     }
 
@@ -260,7 +297,12 @@ enum Mutation {
         boolean latestVersion = profile.initialFeatureVersion() == FeatureVersion.LATEST;
         // Each kind is then injected more often.
         boolean hasFewKinds = profile.kinds().size() <= 10;
+        if (name().matches("S\\d+_.*") && !profile.withTiering()) {
+            return false;
+        }
         return switch (this) {
+            case S6_LEADER_IGNORES_MARKERS -> profile.hasFaults(FaultKind.CONTROLLER_RESTORE);
+            case S11_FORCED_LEADER_IGNORES_BUCKET -> profile.hasFaults(FaultKind.FORCED_ELECTION);
             case R1_DAMAGED_LOG_START_IS_APPLIED -> hasFewKinds && profile.hasFaults(FaultKind.MESSAGE_CORRUPTION);
             case R8_LONGEST_LOG_WINS -> profile.hasFaults(FaultKind.DIVERGING_TAILS);
             case R8_UNPROVEN_MEMBER_DECIDES,

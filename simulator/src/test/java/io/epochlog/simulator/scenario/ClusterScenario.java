@@ -62,6 +62,9 @@ final class ClusterScenario extends Scenario {
         cluster.getBrokerIds().forEach(brokerId -> cluster.addShards(brokerId, shardCount));
         checker = new ReplicaChecker(cluster);
         checker.checkAllReplicas();
+        if (topicSettings.containsKey("remote.storage.enable")) {
+            cluster.addObjectStore();
+        }
         cluster.startAllNodes();
         assertThat(callController(
                         A,

@@ -50,9 +50,17 @@ final class TransactionScenario {
     }
 
     TransactionScenario(int protocolVersion, NodeSettings settings, List<Integer> coordinatorReplicas) {
+        this(protocolVersion, settings, coordinatorReplicas, Map.of());
+    }
+
+    TransactionScenario(
+            int protocolVersion,
+            NodeSettings settings,
+            List<Integer> coordinatorReplicas,
+            Map<String, String> topicSettings) {
         this.protocolVersion = protocolVersion;
         scenario = new ClusterScenario(
-                Collections.max(coordinatorReplicas) + 1, List.of(List.of(A, B, C)), settings, Map.of());
+                Collections.max(coordinatorReplicas) + 1, List.of(List.of(A, B, C)), settings, topicSettings);
         scenario.callController(
                 A,
                 new ControllerRequest.CreateTopic(

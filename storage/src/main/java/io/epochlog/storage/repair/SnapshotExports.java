@@ -57,7 +57,9 @@ public final class SnapshotExports {
 
         boolean evidenceDamaged;
         long estimatedBytes;
-        long startMs;
+        /** When it was first requested at the log start, or -1. An upload's export is above that, and suspends nothing. */
+        long startMs = -1;
+
         long lastUseMs;
     }
 
@@ -107,6 +109,7 @@ public final class SnapshotExports {
         Export export =
                 exports.isEmpty() ? null : exports.get(new Key(log, log.getGeneration(), log.getLogStartOffset()));
         return export != null
+                && export.startMs >= 0
                 && context.loop().getMonotonicMs() - export.startMs < MAX_RETENTION_DELAY_MS
                 && !diskSpace.isDiskFull();
     }
@@ -146,11 +149,14 @@ public final class SnapshotExports {
     private Export renewExport(Key key) {
         Export export = exports.computeIfAbsent(key, _ -> {
             Export created = new Export();
-            created.startMs = context.loop().getMonotonicMs();
+
             context.loop().scheduleMs(IDLE_TIMEOUT_MS, () -> removeExportIfIdle(key, created));
             return created;
         });
         export.lastUseMs = context.loop().getMonotonicMs();
+        if (export.startMs < 0 && key.offset() <= key.log().getLogStartOffset()) {
+            export.startMs = export.lastUseMs;
+        }
         return export;
     }
 

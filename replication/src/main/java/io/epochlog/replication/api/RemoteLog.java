@@ -1,0 +1,43 @@
+package io.epochlog.replication.api;
+
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.storage.transaction.TransactionRange;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One leadership's view of its partition's records in the bucket. The local log's start is then only the <i>local start</i>, and the records from
+ * {@link PartitionLeader#getLogStartOffset} up to there are read here. Confined to the state thread, on which its futures complete. A
+ * failure never permits the caller to skip an offset (S12).
+ */
+public interface RemoteLog {
+    RemotePointer getPointer();
+
+    /** Returns false while the metadata does not show what became of all records below the local start. No client may see the log start then. */
+    boolean isLogStartKnown();
+
+    /** Loads the batches around {@code offset}. The result is complete at once if they are in memory. Callers do not retain it. */
+    CompletableFuture<Block> loadBlock(long offset);
+
+    /**
+     * Extends the result of a {@link PartitionLog#findOffsetByTimestamp} that began at {@code localStartOffset} to the earlier records. The
+     * callback runs within a few seconds, possibly inside the call.
+     */
+    void extendLookup(
+            long timestampMs, long localStartOffset, TimestampLookup localResult, Consumer<TimestampLookup> callback);
+
+    /** S8: returns the end of the last object that has no stamp above {@code maxStampMs}, or that {@code retentionBytes} follow; 0 if unknown. */
+    long findRetentionOffset(long maxStampMs, long retentionBytes);
+
+    /** Consecutive batches in memory. */
+    interface Block {
+        /** Returns whole batches, from the one that contains {@code offset} up to {@code endOffset} or {@code maxBytes}, but at least one. */
+        ByteBuffer readBatches(long offset, long endOffset, int maxBytes);
+
+        /** Like {@link LogTransactions#findAborts}, for a result of {@link #readBatches}. */
+        List<TransactionRange> listAborts(ByteBuffer batches);
+    }
+}

@@ -1,0 +1,128 @@
+package io.epochlog.replication.replica;
+
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.common.ReplicationContext;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.epoch.EpochHistory;
+import io.epochlog.storage.snapshot.LogSnapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * S11: an elected leader whose log lacks uploaded records, as after a forced election. It continues at the end of those, from the state in the
+ * bucket, so that they survive and the index has one lineage. Confined to the state thread.
+ */
+public final class RemoteRestore implements Role {
+    private static final Logger LOG = LoggerFactory.getLogger(RemoteRestore.class);
+    private static final long RETRY_INTERVAL_MS = 500;
+
+    private final ReplicationContext context;
+    private final Replica replica;
+    private final PartitionLog log;
+    private final PartitionState state;
+    private final Runnable onDurable;
+    private boolean closed;
+
+    /** {@code onDurable} never runs inside {@link #start}, nor after {@link #close}. */
+    public RemoteRestore(ReplicationContext context, Replica replica, PartitionState state, Runnable onDurable) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.onDurable = onDurable;
+        log = replica.getLog();
+    }
+
+    public static boolean isRequired(ReplicationContext context, PartitionLog log, PartitionState state) {
+        return lacksUploadedRecords(log, getPointer(context, log)) || mayHaveLostPointer(context, log, state);
+    }
+
+    /** Returns whether {@code log} ends before the end of {@code pointer}, or has another batch there. */
+    public static boolean lacksUploadedRecords(PartitionLog log, RemotePointer pointer) {
+        EpochHistory history = log.getEpochHistory();
+        return !pointer.isEmpty()
+                && history.getStartOffset() < pointer.endOffset()
+                && (log.getLogEndOffset() < pointer.endOffset()
+                        || history.findEpochAt(pointer.endOffset() - 1) != pointer.lastEpoch());
+    }
+
+    @Override
+    public int getEpoch() {
+        return state.epoch();
+    }
+
+    @Override
+    public void close(int knownEpoch) {
+        closed = true;
+    }
+
+    public void start() {
+        if (!mayHaveLostPointer(context, log, state)) {
+            downloadStateIfRequired();
+        } else if (!closed) {
+            context.getRemoteStorage().adoptLostPointer(log.getPartitionId(), getEpoch(), adopted -> {
+                if (adopted) {
+                    downloadStateIfRequired();
+                } else {
+                    context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
+                }
+            });
+        }
+    }
+
+    /** S6: the first leader after a recovery can lack the records of a lost pointer, as after the restore of a backup, and would reuse their offsets. */
+    private static boolean mayHaveLostPointer(ReplicationContext context, PartitionLog log, PartitionState state) {
+        MetadataImage image = context.controller().getImage();
+        Topic topic = image.findTopic(log.getPartitionId().topicId());
+        if (topic == null || !topic.config().isRemoteStorageEnabled()) {
+            return false;
+        }
+        int lastEpoch = state.lastStart() == null
+                ? topic.firstEpoch()
+                : state.lastStart().epoch();
+        return Generations.extractFromEpoch(lastEpoch) < image.getGeneration();
+    }
+
+    private static RemotePointer getPointer(ReplicationContext context, PartitionLog log) {
+        return context.controller().getImage().getRemote().getPointer(log.getPartitionId());
+    }
+
+    private void downloadStateIfRequired() {
+        RemotePointer pointer = getPointer(context, log);
+        if (!lacksUploadedRecords(log, pointer)) {
+            completeWhenDurable();
+        } else if (!closed) {
+            context.getRemoteStorage().downloadState(log, pointer, () -> closed, snapshot -> {
+                if (snapshot == null) {
+                    context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
+                } else {
+                    installState(snapshot);
+                }
+            });
+        }
+    }
+
+    /** Deletion evidence: a durable pointer holds every retained record of a prefix of its lineage. Any other log goes to quarantine. */
+    private void installState(LogSnapshot snapshot) {
+        LOG.warn(
+                "Continuing partition={} at offset={} from the bucket, because its log ends at {}",
+                log.getPartitionId(),
+                snapshot.offset(),
+                log.getEndPosition());
+        EpochHistory uploadedHistory = new EpochHistory();
+        uploadedHistory.replaceEntries(snapshot.history());
+        boolean isPrefix = uploadedHistory.containsPosition(log.getEndPosition(), snapshot.offset());
+        log.installSnapshot(snapshot, !isPrefix, replica.beginRewrite(this::completeWhenDurable));
+    }
+
+    private void completeWhenDurable() {
+        context.store().awaitDurable(() -> {
+            if (!closed) {
+                onDurable.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,228 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
+import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.client.TransactionRequests;
+import io.epochlog.simulator.cluster.NodeSettings;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bucket that is stopped or loses objects, and elections and recoveries that lose what it holds. */
+final class TieredStorageFaultTest {
+    @Test
+    void stoppedBucketDelaysOnlyUploadsAndRemoteReads() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        ClusterScenario scenario = tiered.scenario;
+        tiered.produceBatches(20);
+        tiered.awaitDrops(A, B, C);
+        tiered.bucket.setStopped(true);
+        tiered.produceBatches(50);
+        scenario.runForMs(30_000);
+
+        assertThat(scenario.getNode(A).getMetrics().readGauge("tiering_upload_age_seconds"))
+                .isBetween(29L, 32L);
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        tiered.produceBatches(1);
+        assertThat(tiered.connectLeader().fetchRecords(200, -1)).startsWith("offsets=[200,");
+        assertThat(fetchUntilResult(tiered, 0)).isEqualTo("KAFKA_STORAGE_ERROR");
+        assertThat(tiered.connectLeader().listOffset(100)).isEqualTo("OFFSET_NOT_AVAILABLE");
+
+        tiered.bucket.setStopped(false);
+        tiered.awaitDrops(B, C);
+        tiered.assertRecordsAreReadable(0);
+        assertThat(scenario.getNode(B).getMetrics().readGauge("tiering_upload_age_seconds"))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missingOrDamagedObjectGivesRetriableError(boolean missing) {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        tiered.produceBatches(30);
+        tiered.awaitDrops(A);
+        tiered.awaitCompleteBucket();
+        tiered.scenario.checker.getBucketChecker().setSuspended(true);
+        String key = tiered.listKeys(".data").getFirst();
+        ByteBuffer original = tiered.bucket.getObjects().remove(key);
+        if (!missing) {
+            tiered.bucket
+                    .getObjects()
+                    .put(
+                            key,
+                            ByteBuffer.allocate(original.limit())
+                                    .put(0, original, 0, original.limit())
+                                    .putLong(0, 10));
+        }
+        assertThat(fetchUntilResult(tiered, 0)).isEqualTo("KAFKA_STORAGE_ERROR");
+
+        tiered.bucket.getObjects().put(key, original);
+        tiered.assertRecordsAreReadable(0);
+    }
+
+    @Test
+    void lostObjectIsUploadedAgainBeforeItsLocalCopyIsDropped() {
+        TieredScenario tiered =
+                new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "1000000"));
+        tiered.produceBatches(100);
+        tiered.awaitCompleteBucket();
+        tiered.scenario.checker.getBucketChecker().setSuspended(true);
+        tiered.bucket.getObjects().remove(tiered.listKeys(".data").get(1));
+
+        tiered.alterSettings(DROPS);
+        tiered.awaitDrops(A, B, C);
+
+        tiered.scenario.checker.getBucketChecker().setSuspended(false);
+        assertThat(tiered.scenario.cluster.getCount("tiering_replaced_objects_total"))
+                .isEqualTo(1);
+        tiered.assertRecordsAreReadable(0);
+        tiered.awaitCompleteBucket();
+    }
+
+    @Test
+    void uploadedRecordsSurviveLossOfAllDisks() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        ClusterScenario scenario = tiered.scenario;
+        tiered.produceBatches(50);
+        tiered.awaitDrops(A);
+        tiered.bucket.setStopped(true);
+        tiered.produceBatches(1);
+        int epoch = scenario.getState().epoch();
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.getNode(brokerId).kill();
+            scenario.getNode(brokerId).getDisk().wipe();
+        }
+        tiered.bucket.setStopped(false);
+        scenario.startBrokers(A, B, C);
+        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
+        scenario.callController(C, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, C));
+        scenario.waitUntil(scenario.cluster::isHealthy);
+
+        tiered.recordCount = 500;
+        tiered.assertRecordsAreReadable(0);
+        assertThat(tiered.connectLeader().fetchRecords(510, epoch))
+                .isEqualTo("diverges at " + new LogPosition(epoch, 500));
+        assertThat(tiered.connectLeader().produceBatch(0, TieredScenario.createBatch(490, sequence -> sequence)))
+                .isEqualTo("offset=490");
+    }
+
+    @Test
+    void forcedLeaderRestoresLargeProducerStateAndFollowersKeepTheirCopies() {
+        TieredScenario tiered = new TieredScenario(UPLOADS);
+        ClusterScenario scenario = tiered.scenario;
+        scenario.partitionNode(C, List.of(A, B));
+        KafkaTestClient client = tiered.connectLeader();
+        for (int index = 0; index < 600; index++) {
+            assertThat(client.produceBatch(0, KafkaTestClient.createBatch(1_000 + index, 0, 1)))
+                    .isEqualTo("offset=" + index);
+        }
+        tiered.awaitCompleteBucket();
+        assertThat(tiered.listKeys(".producers0")).hasSize(1);
+        scenario.forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+
+        tiered.recordCount = 600;
+        tiered.assertRecordsAreReadable(0);
+        for (int index : List.of(0, 300, 599)) {
+            assertThat(tiered.connectLeader().produceBatch(0, KafkaTestClient.createBatch(1_000 + index, 0, 1)))
+                    .isEqualTo("offset=" + index);
+        }
+        assertThat(scenario.readBatches(A)).hasSize(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transactionWhoseMarkerWasRemovedKeepsItsUploadedOutcome(boolean committed) {
+        TransactionScenario producer =
+                new TransactionScenario(1, NodeSettings.FIXED_LEADERS, List.of(3, 4, C), UPLOADS);
+        TieredScenario tiered = new TieredScenario(producer.scenario);
+        ClusterScenario scenario = tiered.scenario;
+        producer.initProducer();
+        producer.writeValue(0, "charge");
+        // This transaction holds the stable offset, and so the uploads, below the first one's marker.
+        TransactionRequests firstRequests = producer.requests;
+        producer.requests =
+                TransactionRequests.createUninitialized("second", TransactionScenario.GROUP_ID, Scenario.TOPIC_NAME);
+        producer.initProducer();
+        producer.writeValue(0, "open");
+        scenario.partitionNode(C, List.of(A, B));
+        scenario.commitRecords(A, 1);
+        producer.requests = firstRequests;
+        producer.endTransaction(committed);
+        // The coordinator forgets the outcome.
+        producer.initProducer();
+        scenario.waitUntil(() -> tiered.getPointer().endOffset() == 1);
+        scenario.forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        scenario.waitUntil(
+                () -> scenario.getLog(C).getStableOffset() == scenario.getLog(C).getLogEndOffset());
+
+        List<String> expectedValues = committed ? List.of("charge") : List.of();
+        assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
+        tiered.alterSettings(DROPS);
+        tiered.awaitDrops(C);
+        assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pointerThatRecoveryLostIsRestoredFromItsMarker(boolean forced) {
+        TieredScenario tiered = new TieredScenario(
+                new ClusterScenario(5, List.of(List.of(A, B, C)), NodeSettings.FIXED_LEADERS, DROPS));
+        ClusterScenario scenario = tiered.scenario;
+        tiered.produceBatches(10);
+        tiered.awaitDrops(A, B, C);
+        scenario.runForMs(1_000);
+        // Only brokers without a later image survive with their copies of the metadata.
+        List.of(3, 4).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        tiered.produceBatches(40);
+        tiered.awaitDrops(A, B, C);
+        tiered.awaitCompleteBucket();
+        for (int brokerId : List.of(A, B, C)) {
+            scenario.getNode(brokerId).losePower();
+            if (forced) {
+                scenario.getNode(brokerId).getDisk().wipe();
+            }
+        }
+        scenario.cluster.restoreControllers(Map.of());
+        List.of(3, 4).forEach(scenario.cluster::startNode);
+        scenario.waitUntil(scenario.cluster.startRecovery(101, Set.of(A, B, C), 10_000)::isDone);
+        scenario.cluster.endRecovery();
+        scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
+        assertThat(tiered.getPointer().endOffset()).isEqualTo(100);
+        scenario.startBrokers(A, B, C);
+        if (forced) {
+            scenario.runForMs(3_000);
+            scenario.callController(C, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, C));
+        }
+        scenario.waitUntil(
+                () -> scenario.cluster.isHealthy() && tiered.getPointer().endOffset() == 500);
+
+        tiered.assertRecordsAreReadable(0);
+    }
+
+    /** Repeats a Fetch until it has records or an error. */
+    private static String fetchUntilResult(TieredScenario tiered, long offset) {
+        KafkaTestClient client = tiered.connectLeader();
+        return Stream.generate(() -> client.fetchRecords(offset, -1))
+                .limit(100)
+                .filter(result -> !result.equals("offsets=[]"))
+                .findFirst()
+                .orElse("no result");
+    }
+}

@@ -1,0 +1,153 @@
+package io.epochlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.systemtests.faults.ClusterControl;
+import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.LogRecord;
+import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.testkit.GarageServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tiered storage on real processes, with stock clients and a Garage server. */
+@Tag("long")
+@EnabledIfEnvironmentVariable(named = GarageServer.PROGRAM_VARIABLE, matches = ".+")
+class BucketTest {
+    private static final int TRANSACTION_COUNT = 30;
+    private static final int RECORDS_PER_TRANSACTION = 100;
+
+    /** Ahead of the markers, which have the current time. */
+    private static final long FIRST_TIMESTAMP_MS = System.currentTimeMillis() + 1_800_000;
+
+    private static GarageServer garage;
+    private static Path credentialsFile;
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture(ClusterSpec.DEFAULTS
+            .withControllerCount(1)
+            .withJvmOptions(List.of("-Daws.sharedCredentialsFile=" + credentialsFile))
+            .withSettings(Map.of(
+                    "object.store.endpoint",
+                    garage.getEndpoint().toString(),
+                    "object.store.region",
+                    GarageServer.REGION,
+                    "object.store.bucket",
+                    GarageServer.BUCKET,
+                    "object.store.object.bytes",
+                    "262144",
+                    "object.store.upload.delay.ms",
+                    "200")));
+
+    @BeforeAll
+    static void startServer(@TempDir Path directory) throws Exception {
+        garage = new GarageServer(directory);
+        credentialsFile = Files.writeString(
+                directory.resolve("credentials"),
+                "[default]\naws_access_key_id=" + GarageServer.ACCESS_KEY + "\naws_secret_access_key="
+                        + GarageServer.SECRET_KEY + "\n");
+    }
+
+    @AfterAll
+    static void stopServer() {
+        garage.close();
+    }
+
+    @Test
+    void stockConsumerReadsDroppedRecordsFromReplacedBroker() throws Exception {
+        StockClients clients = fixture.getClients();
+        ClusterControl control = new ClusterControl(fixture);
+        String topic = clients.createTopic("tiered", 1);
+        TopicPartition partition = new TopicPartition(topic, 0);
+        List<String> committedValues = produceTransactions(clients, topic);
+        ClusterControl.waitUntil(
+                "a broker has reached the bucket",
+                () -> fixture.runCommandInJvm(
+                                        "topic",
+                                        "alter",
+                                        topic,
+                                        "--config",
+                                        "remote.storage.enable=true",
+                                        "--config",
+                                        "local.retention.bytes=0")
+                                .exitCode()
+                        == 0);
+        ClusterControl.waitUntil(
+                "all records are dropped",
+                () -> listLocalStart(clients, partition) >= TRANSACTION_COUNT * (RECORDS_PER_TRANSACTION + 1L));
+
+        int leaderId = control.fetchLeaderIds(topic).getFirst();
+        fixture.getCluster().killNode(leaderId);
+        fixture.getCluster().wipeDisk(leaderId);
+        fixture.getCluster().startNode(leaderId);
+        control.waitForPreferredLeaders(topic);
+
+        try (KafkaConsumer<String, String> consumer =
+                clients.createConsumer(Map.of("isolation.level", "read_committed"))) {
+            consumer.assign(List.of(partition));
+            consumer.seekToBeginning(List.of(partition));
+            assertThat(StockClients.pollRecords(consumer, committedValues.size()))
+                    .extracting(LogRecord::value)
+                    .isEqualTo(committedValues);
+            assertThat(consumer.offsetsForTimes(Map.of(partition, FIRST_TIMESTAMP_MS + 1_205))
+                            .get(partition)
+                            .offset())
+                    .isEqualTo(1_205 + 12);
+        }
+        assertThat(fixture.readMetric(leaderId, "tiering_read_bytes_total")).isGreaterThan(2_000_000);
+    }
+
+    /** Every third transaction aborts. Timestamps increase by 1 ms with each record. */
+    private static List<String> produceTransactions(StockClients clients, String topic) {
+        List<String> committedValues = new ArrayList<>();
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
+            producer.initTransactions();
+            for (int index = 0; index < TRANSACTION_COUNT; index++) {
+                producer.beginTransaction();
+                List<String> values = new ArrayList<>();
+                for (long number = index * (long) RECORDS_PER_TRANSACTION;
+                        values.size() < RECORDS_PER_TRANSACTION;
+                        number++) {
+                    values.add(number + "x".repeat(1_000));
+                    producer.send(new ProducerRecord<>(topic, 0, FIRST_TIMESTAMP_MS + number, "key", values.getLast()));
+                }
+                producer.flush();
+                if (index % 3 == 1) {
+                    producer.abortTransaction();
+                } else {
+                    producer.commitTransaction();
+                    committedValues.addAll(values);
+                }
+            }
+        }
+        return committedValues;
+    }
+
+    private static long listLocalStart(StockClients clients, TopicPartition partition) {
+        try (Admin admin = clients.createAdmin()) {
+            return admin.listOffsets(Map.of(partition, OffsetSpec.earliestLocal()))
+                    .partitionResult(partition)
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .offset();
+        }
+    }
+}

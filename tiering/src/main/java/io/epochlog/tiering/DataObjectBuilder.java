@@ -1,0 +1,104 @@
+package io.epochlog.tiering;
+
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.clock.MedianClock;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.GapBatches;
+import io.epochlog.storage.transaction.TransactionRange;
+import io.epochlog.tiering.format.IndexEntry;
+import io.epochlog.tiering.format.ObjectRange;
+import io.epochlog.tiering.format.TieringException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** S1: stores one range of a leader's stable batches as a data object. Confined to the state thread. */
+final class DataObjectBuilder {
+    private final TieringSettings settings;
+    private final PartitionLeader leader;
+    private final ObjectWriter writer;
+    private final List<IndexEntry> blocks = new ArrayList<>();
+    private final List<ByteBuffer> blockBatches = new ArrayList<>();
+    private long sizeBytes;
+    private long cumulativeBytes;
+    private long stampMs;
+
+    /** {@code previous} is the entry that the object follows, if any. */
+    DataObjectBuilder(
+            TieringSettings settings, PartitionLeader leader, ObjectWriter writer, @Nullable IndexEntry previous) {
+        this.settings = settings;
+        this.leader = leader;
+        this.writer = writer;
+        cumulativeBytes = previous == null ? 0 : previous.cumulativeBytes();
+        stampMs = previous == null ? 0 : previous.stampMs();
+    }
+
+    /** The object begins with the batch that contains {@code offset}, and ends at {@code endOffset} or once it has {@code maxBytes}. */
+    CompletableFuture<IndexEntry> uploadRange(long offset, long endOffset, long maxBytes) {
+        return LocalBlock.readFrom(leader.getLog(), offset, endOffset, settings.blockBytes())
+                .thenCompose(this::addBlock)
+                .thenCompose(nextOffset -> nextOffset < endOffset && sizeBytes < maxBytes
+                        ? uploadRange(nextOffset, endOffset, maxBytes)
+                        : writeObject());
+    }
+
+    /** Returns the aborted transactions that have records in the object. */
+    List<TransactionRange> listAborts() {
+        return blocks.stream().flatMap(block -> block.aborts().stream()).toList();
+    }
+
+    private CompletableFuture<IndexEntry> writeObject() {
+        CompletableFuture<IndexEntry> object = writer.writeData(blocks, blockBatches);
+        blockBatches.clear();
+        return object;
+    }
+
+    /** Returns the end of the block. */
+    private CompletableFuture<Long> addBlock(LocalBlock block) {
+        long endOffset = BatchHeader.findEndOffset(block.batches());
+        TieringException.checkCondition(
+                !leader.hasEnded() && endOffset <= leader.getLog().getStableOffset(),
+                "the leadership or its stable offset has changed");
+        CompletableFuture<@Nullable List<TransactionRange>> search = new CompletableFuture<>();
+        leader.getLog().getTransactions().findAborts(block.batches(), search::complete);
+        return search.thenApply(aborts -> {
+            if (aborts == null) {
+                throw new TieringException("the aborted transactions below offset=" + endOffset + " are unreadable");
+            }
+            addEntry(block, endOffset, aborts);
+            return endOffset;
+        });
+    }
+
+    private void addEntry(LocalBlock block, long endOffset, List<TransactionRange> aborts) {
+        ByteBuffer batches = block.batches();
+        long maxTimestampMs = Long.MIN_VALUE;
+        for (int position = 0; position < batches.limit(); position += BatchHeader.getBatchSize(batches, position)) {
+            if (!GapBatches.isGapBatch(batches, position)) {
+                maxTimestampMs = Math.max(maxTimestampMs, BatchHeader.getMaxTimestampMs(batches, position));
+                cumulativeBytes += BatchHeader.getBatchSize(batches, position);
+            }
+        }
+        // R11: a provisional stamp proves no age, and one from a wrong clock would keep the object for too long.
+        long nowMs = leader.getRetentionTimeMs();
+        stampMs = Math.max(
+                stampMs, MedianClock.isProvisional(block.stampMs()) ? nowMs : Math.min(block.stampMs(), nowMs));
+        long startOffset = BatchHeader.getBaseOffset(batches, 0);
+        String name = blocks.isEmpty()
+                ? writer.formatName(startOffset, "data")
+                : blocks.getFirst().range().name();
+        blocks.add(new IndexEntry(
+                IndexEntry.BLOCK_LEVEL,
+                startOffset,
+                endOffset,
+                cumulativeBytes,
+                stampMs,
+                maxTimestampMs,
+                ObjectRange.describeBytes(name, sizeBytes, batches),
+                aborts));
+        blockBatches.add(batches);
+        sizeBytes += batches.limit();
+    }
+}

@@ -1,0 +1,25 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Sequential composition of futures. */
+final class Futures {
+    private Futures() {}
+
+    static CompletableFuture<Void> createCompleted() {
+        return completedFuture(null);
+    }
+
+    /** Runs {@code step} for each element after the previous one has succeeded. */
+    static <T> CompletableFuture<Void> runInOrder(List<T> elements, Function<T, CompletableFuture<Void>> step) {
+        CompletableFuture<Void> result = createCompleted();
+        for (T element : elements) {
+            result = result.thenCompose(_ -> step.apply(element));
+        }
+        return result;
+    }
+}

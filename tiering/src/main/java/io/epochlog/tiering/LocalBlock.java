@@ -1,0 +1,74 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.ReadPriority;
+import io.epochlog.storage.common.ReadResult;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.tiering.format.TieringException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Consecutive batches of a local log, in one heap buffer.
+ *
+ * @param stampMs the leader's stamp on the last batch
+ */
+record LocalBlock(ByteBuffer batches, long stampMs) {
+    /** Reads from the batch that contains {@code offset} up to {@code endOffset} or {@code maxBytes}, but at least one batch. */
+    static CompletableFuture<LocalBlock> readFrom(PartitionLog log, long offset, long endOffset, int maxBytes) {
+        return new Collector(log, endOffset, maxBytes).readNext(offset);
+    }
+
+    private static final class Collector {
+        private final PartitionLog log;
+        private final long endOffset;
+        private final int maxBytes;
+        private final List<ReadResult.Batches> reads = new ArrayList<>();
+        private int sizeBytes;
+
+        Collector(PartitionLog log, long endOffset, int maxBytes) {
+            this.log = log;
+            this.endOffset = endOffset;
+            this.maxBytes = maxBytes;
+        }
+
+        CompletableFuture<LocalBlock> readNext(long offset) {
+            if (offset < log.getLogStartOffset() || endOffset > log.getLogEndOffset()) {
+                return failedFuture(new TieringException(
+                        "the local log does not hold offset=" + offset + " to endOffset=" + endOffset));
+            }
+            CompletableFuture<ReadResult> read = new CompletableFuture<>();
+            log.read(offset, endOffset, maxBytes - sizeBytes, ReadPriority.REBUILD, read::complete);
+            return read.thenCompose(result -> {
+                if (!(result instanceof ReadResult.Batches part)) {
+                    throw new TieringException("the local read at offset=" + offset + " ended with result=" + result);
+                }
+                if (sizeBytes > 0 && part.batches().remaining() > maxBytes - sizeBytes) {
+                    part.releaseBuffer();
+                    return completedFuture(copyReads());
+                }
+                reads.add(part);
+                sizeBytes += part.batches().remaining();
+                long nextOffset = BatchHeader.findEndOffset(part.batches());
+                return nextOffset < endOffset && sizeBytes < maxBytes
+                        ? readNext(nextOffset)
+                        : completedFuture(copyReads());
+            });
+        }
+
+        private LocalBlock copyReads() {
+            ByteBuffer batches = ByteBuffer.allocate(sizeBytes);
+            for (ReadResult.Batches read : reads) {
+                batches.put(read.batches().duplicate());
+                read.releaseBuffer();
+            }
+            return new LocalBlock(
+                    batches.flip(), reads.getLast().appendTimes().getLast().timeMs());
+        }
+    }
+}

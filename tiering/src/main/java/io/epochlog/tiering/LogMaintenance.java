@@ -1,0 +1,201 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
+import io.epochlog.replication.replica.RemoteRestore;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.Search;
+import io.epochlog.tiering.format.IndexEntry;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One leadership's work in the bucket, in rounds of sequential steps: restore a lost pointer, make the latest one durable, upload, drop local copies and
+ * collect garbage. Confined to the state thread.
+ */
+final class LogMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
+    private static final long MAX_AGE_SECONDS = Integer.MAX_VALUE;
+
+    private final TieringContext context;
+    private final PartitionLeader leader;
+    private final PartitionLog log;
+    private final RemoteLog remoteLog;
+    private final PartitionObjects objects;
+    private final PointerCommits commits;
+    private final Uploader uploader;
+    private final GarbageCollector collector;
+    private final Job uploadJob;
+    private final Job collectionJob;
+    private RemotePointer durable = RemotePointer.NONE;
+    private boolean markersChecked;
+
+    /** When this leadership first saw the oldest record that is not uploaded, or -1. */
+    private long pendingSinceMs = -1;
+
+    private long nextTrimMs;
+    private long nextCollectionMs;
+
+    LogMaintenance(
+            TieringContext context,
+            Uploader.Shared shared,
+            PartitionLeader leader,
+            RemoteLog remoteLog,
+            PartitionObjects objects) {
+        this.context = context;
+        this.leader = leader;
+        this.remoteLog = remoteLog;
+        this.objects = objects;
+        log = leader.getLog();
+        commits = new PointerCommits(context, objects);
+        uploader = new Uploader(context, shared, leader, objects);
+        collector = new GarbageCollector(objects);
+        uploadJob = new Job(context, "upload partition=" + leader.getPartitionId(), this::runUploadRound);
+        collectionJob = new Job(
+                context, "delete the unused objects of partition=" + leader.getPartitionId(), this::collectGarbage);
+        nextCollectionMs = context.loop.getMonotonicMs()
+                + context.runtime.random().nextLong(context.settings.collectionIntervalMs());
+    }
+
+    boolean hasEnded() {
+        return leader.hasEnded();
+    }
+
+    void handleTick() {
+        uploadJob.startIfIdle();
+        if (context.loop.getMonotonicMs() >= nextCollectionMs && durable.attemptId() > 0) {
+            collectionJob.startIfIdle();
+        }
+    }
+
+    /** Returns the age of the oldest committed batch that is not uploaded, or 0. */
+    long computeUploadAgeSeconds() {
+        long nextOffset = uploader.getNextOffset(remoteLog.getPointer());
+        long nowMs = leader.getRetentionTimeMs();
+        return Search.countPrefix(
+                (int) MAX_AGE_SECONDS,
+                seconds -> log.findRetentionOffset(nowMs, 1_000L * seconds + 1_000, -1) > nextOffset);
+    }
+
+    /** The result says whether an object was uploaded, so that another can be due. */
+    private CompletableFuture<Boolean> runUploadRound() {
+        if (!leader.isServing() || !leader.isEpochCommitted()) {
+            return completedFuture(false);
+        }
+        return adoptLostPointer()
+                .thenCompose(_ -> makeLatestDurable())
+                .thenCompose(_ -> dropLocalCopies())
+                .thenCompose(_ -> commitIfDue());
+    }
+
+    /** S6: a rollback of all disks can undo a durable pointer without a recovery. Until this step, the leader commits and deletes nothing. */
+    private CompletableFuture<Void> adoptLostPointer() {
+        return markersChecked
+                ? Futures.createCompleted()
+                : commits.adoptLostPointer(leader.getEpoch(), lost -> !RemoteRestore.lacksUploadedRecords(log, lost))
+                        .thenRun(() -> markersChecked = true);
+    }
+
+    private CompletableFuture<Void> makeLatestDurable() {
+        RemotePointer latest = remoteLog.getPointer();
+        return latest.attemptId() <= durable.attemptId()
+                ? Futures.createCompleted()
+                : commits.makeDurable(latest).thenRun(() -> durable = latest);
+    }
+
+    /** S7: drops whole objects. Followers then raise their log starts as they do for retention. */
+    private CompletableFuture<Void> dropLocalCopies() {
+        long offset = log.getLogStartOffset();
+        RemotePointer pointer = durable;
+        if (!pointer.containsOffset(offset) || findDropLimit() <= offset) {
+            return Futures.createCompleted();
+        }
+        return objects.loadRoot(pointer)
+                .thenCompose(root -> objects.findEntry(root.entries(), offset, IndexEntry.OBJECT_LEVEL))
+                .thenCompose(object -> object.endOffset() > findDropLimit()
+                        ? Futures.createCompleted()
+                        : objects.hasObjectEndingWith(object.range())
+                                .thenCompose(present -> present ? dropObject(object) : replaceObject(pointer, object)));
+    }
+
+    /** Deletion evidence: a durable pointer names the object, a follower has compared it with its log, and it still exists. */
+    private CompletableFuture<Void> dropObject(IndexEntry object) {
+        if (object.endOffset() > findDropLimit()) {
+            return Futures.createCompleted();
+        }
+        leader.advanceLogStart(object.endOffset());
+        context.metrics.localDrops.increment();
+        return dropLocalCopies();
+    }
+
+    private CompletableFuture<Void> replaceObject(RemotePointer parent, IndexEntry object) {
+        LOG.warn(
+                "The bucket has lost object={} of partition={}; uploading it again",
+                object.range().name(),
+                leader.getPartitionId());
+        return uploader.replaceObject(parent, object).thenRun(context.metrics.replacedObjects::increment);
+    }
+
+    /** Returns the local start that the topic's local retention calls for. A replica that has just copied the state there needs it to stay. */
+    private long findDropLimit() {
+        Topic topic =
+                context.controller.getImage().findTopic(leader.getPartitionId().topicId());
+        if (topic == null || !topic.config().hasLocalRetention() || !leader.isServing() || log.isLogStartInUse()) {
+            return 0;
+        }
+        return log.findRetentionOffset(
+                leader.getRetentionTimeMs(),
+                topic.config().getLocalRetentionMs(),
+                topic.config().getLocalRetentionBytes());
+    }
+
+    private CompletableFuture<Boolean> commitIfDue() {
+        RemotePointer parent = remoteLog.getPointer();
+        long nowMs = context.loop.getMonotonicMs();
+        if (leader.hasEnded()) {
+            return completedFuture(false);
+        }
+        if (isUploadDue(uploader.getNextOffset(parent), nowMs)) {
+            return uploader.appendObject(parent).thenApply(_ -> {
+                pendingSinceMs = -1;
+                return true;
+            });
+        }
+        boolean hasExpiredObjects =
+                !parent.isEmpty() && leader.getDeletedOffset() > parent.startOffset() && nowMs >= nextTrimMs;
+        if (hasExpiredObjects || log.getLogStartOffset() > Math.max(leader.getDeletedOffset(), parent.endOffset())) {
+            return uploader.removeExpired(parent).thenApply(_ -> {
+                nextTrimMs = nowMs + context.settings.collectionIntervalMs();
+                return false;
+            });
+        }
+        return completedFuture(false);
+    }
+
+    /** Stamps prove ages only in retention time, which begins seconds after an upgrade. */
+    private boolean isUploadDue(long nextOffset, long nowMs) {
+        if (nextOffset >= uploader.getUploadLimit()
+                || !context.controller.getImage().getRetentionCheckpoint().inUse()) {
+            pendingSinceMs = -1;
+            return false;
+        }
+        pendingSinceMs = pendingSinceMs < 0 ? nowMs : pendingSinceMs;
+        TieringSettings settings = context.settings;
+        return nowMs - pendingSinceMs >= settings.uploadDelayMs()
+                || log.findRetentionOffset(
+                                leader.getRetentionTimeMs(), settings.uploadDelayMs(), settings.objectBytes())
+                        > nextOffset;
+    }
+
+    private CompletableFuture<Boolean> collectGarbage() {
+        return collector.runRound(durable).thenApply(_ -> {
+            nextCollectionMs = context.loop.getMonotonicMs() + context.settings.collectionIntervalMs();
+            return false;
+        });
+    }
+}

@@ -1,0 +1,126 @@
+package io.epochlog.tiering;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.tiering.format.ObjectRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Loaded and loading ranges of objects, in bounded memory. A load that does not fit waits in FIFO order. Objects never change, so nothing is
+ * invalidated. Confined to the state thread.
+ */
+final class ObjectCache<T> {
+    /** Without this protection, many consumers would evict each other's blocks before their next Fetch. */
+    private static final long PIN_TIMEOUT_MS = 2_000;
+
+    private static final long ADMISSION_INTERVAL_MS = 20;
+
+    private final EventLoop loop;
+    private final long capacityBytes;
+    private final boolean pinsUntilConsumed;
+
+    /** Least recently used first. */
+    private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
+
+    private final Deque<Entry> waitingEntries = new ArrayDeque<>();
+    private long usedBytes;
+    private boolean admissionScheduled;
+
+    record Key(PartitionId partitionId, ObjectRange range) {}
+
+    /** With {@code pinsUntilConsumed}, a loaded range stays until {@link #markConsumed} or a timeout. */
+    ObjectCache(EventLoop loop, long capacityBytes, boolean pinsUntilConsumed) {
+        this.loop = loop;
+        this.capacityBytes = capacityBytes;
+        this.pinsUntilConsumed = pinsUntilConsumed;
+    }
+
+    /** The result is complete if the range is in memory. A failure is not cached. */
+    CompletableFuture<T> getOrLoad(Key key, Supplier<CompletableFuture<T>> loader) {
+        Entry entry = entries.get(key);
+        if (entry != null) {
+            entries.putLast(key, entry);
+            return entry.value;
+        }
+        entry = new Entry(key, loader);
+        entries.put(key, entry);
+        waitingEntries.add(entry);
+        admitLoads();
+        return entry.value;
+    }
+
+    /** Returns whether {@code key} is present, or could be loaded while half of the memory stays available. */
+    boolean mayPrefetch(Key key) {
+        return entries.containsKey(key)
+                || (waitingEntries.isEmpty()
+                        && tryEvictTo(capacityBytes / 2 - key.range().length()));
+    }
+
+    void markConsumed(Key key) {
+        Entry entry = entries.get(key);
+        if (entry != null && entry.value.isDone()) {
+            entry.evictionMs = Long.MIN_VALUE;
+        }
+    }
+
+    private void admitLoads() {
+        while (!waitingEntries.isEmpty()
+                && tryEvictTo(Math.max(
+                        0, capacityBytes - waitingEntries.getFirst().key.range().length()))) {
+            waitingEntries.removeFirst().startLoad();
+        }
+        if (!waitingEntries.isEmpty() && !admissionScheduled) {
+            admissionScheduled = true;
+            loop.scheduleMs(ADMISSION_INTERVAL_MS, () -> {
+                admissionScheduled = false;
+                admitLoads();
+            });
+        }
+    }
+
+    private boolean tryEvictTo(long maxBytes) {
+        long nowMs = loop.getMonotonicMs();
+        for (Iterator<Entry> iterator = entries.values().iterator(); usedBytes > maxBytes && iterator.hasNext(); ) {
+            Entry entry = iterator.next();
+            if (entry.evictionMs <= nowMs) {
+                iterator.remove();
+                usedBytes -= entry.key.range().length();
+            }
+        }
+        return usedBytes <= maxBytes;
+    }
+
+    private final class Entry {
+        private final Key key;
+        private final Supplier<CompletableFuture<T>> loader;
+        private final CompletableFuture<T> value = new CompletableFuture<>();
+
+        /** The time from which it may be evicted. */
+        private long evictionMs = Long.MAX_VALUE;
+
+        Entry(Key key, Supplier<CompletableFuture<T>> loader) {
+            this.key = key;
+            this.loader = loader;
+        }
+
+        void startLoad() {
+            usedBytes += key.range().length();
+            var _ = loader.get().whenComplete((loaded, failure) -> {
+                if (failure == null) {
+                    evictionMs = pinsUntilConsumed ? loop.getMonotonicMs() + PIN_TIMEOUT_MS : Long.MIN_VALUE;
+                    value.complete(loaded);
+                } else {
+                    entries.remove(key);
+                    usedBytes -= key.range().length();
+                    value.completeExceptionally(failure);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.tiering.format.IndexEntry;
+import io.epochlog.tiering.format.IndexPage;
+import io.epochlog.tiering.format.IndexRoot;
+import io.epochlog.tiering.format.ObjectNames;
+import io.epochlog.tiering.format.ObjectRange;
+import io.epochlog.tiering.format.TieringException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One partition's objects in the bucket, by name. Every read is verified. Confined to the state thread. */
+final class PartitionObjects {
+    static final int MAX_LISTED_COUNT = 1_000;
+
+    private final TieringContext context;
+    private final PartitionId partitionId;
+    private final String prefix;
+
+    PartitionObjects(TieringContext context, PartitionId partitionId) {
+        this.context = context;
+        this.partitionId = partitionId;
+        prefix = ObjectNames.formatPartitionPrefix(context.getClusterId(), partitionId);
+    }
+
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    CompletableFuture<Void> putObject(String name, List<ByteBuffer> parts) {
+        long sizeBytes = parts.stream().mapToLong(ByteBuffer::remaining).sum();
+        return context.callStore(store -> store.putObject(prefix + name, parts))
+                .thenRun(() -> context.metrics.uploadedBytes.add(sizeBytes));
+    }
+
+    CompletableFuture<ByteBuffer> readRange(ObjectRange range) {
+        return context.callStore(store -> store.readRange(prefix + range.name(), range.position(), range.length()))
+                .thenApply(bytes -> checkContent(range, bytes));
+    }
+
+    /** Returns whether the object exists, and ends with {@code range}. */
+    CompletableFuture<Boolean> hasObjectEndingWith(ObjectRange range) {
+        return context.callStore(store -> store.findObjectSize(prefix + range.name()))
+                .thenApply(sizeBytes -> sizeBytes == range.position() + range.length());
+    }
+
+    /** Returns up to {@link #MAX_LISTED_COUNT} names. */
+    CompletableFuture<List<String>> listNames(String startAfterName) {
+        return context.callStore(store -> store.listKeys(prefix, prefix + startAfterName, MAX_LISTED_COUNT))
+                .thenApply(keys ->
+                        keys.stream().map(key -> key.substring(prefix.length())).toList());
+    }
+
+    CompletableFuture<Void> deleteObjects(List<String> names) {
+        return names.isEmpty()
+                ? Futures.createCompleted()
+                : context.callStore(store -> store.deleteObjects(
+                                names.stream().map(name -> prefix + name).toList()))
+                        .thenRun(() -> context.metrics.deletedObjects.add(names.size()));
+    }
+
+    CompletableFuture<IndexRoot> loadRoot(RemotePointer pointer) {
+        return pointer.isEmpty()
+                ? completedFuture(IndexRoot.createEmpty(pointer.endOffset()))
+                : loadRoot(ObjectNames.locateRoot(pointer));
+    }
+
+    CompletableFuture<IndexRoot> loadRoot(ObjectRange range) {
+        return context.roots.getOrLoad(
+                createKey(range), () -> readRange(range).thenApply(IndexRoot.FORMAT::decodeValue));
+    }
+
+    CompletableFuture<List<IndexEntry>> loadChildren(IndexEntry entry) {
+        return context.pages
+                .getOrLoad(
+                        createKey(entry.range()),
+                        () -> readRange(entry.range()).thenApply(IndexPage.FORMAT::decodeValue))
+                .thenApply(IndexPage::entries);
+    }
+
+    /** The buffer is shared, so callers do not change its position. */
+    CompletableFuture<ByteBuffer> loadBatches(IndexEntry block) {
+        return context.blocks.getOrLoad(
+                createKey(block.range()),
+                () -> readRange(block.range()).thenApply(batches -> {
+                    context.metrics.readBytes.add(batches.remaining());
+                    return batches;
+                }));
+    }
+
+    /** Descends from {@code entries} to the one of {@code level} that contains {@code offset}. S12: no other entry stands in for it. */
+    CompletableFuture<IndexEntry> findEntry(List<IndexEntry> entries, long offset, int level) {
+        IndexEntry entry = IndexEntry.findEntryAt(entries, offset);
+        if (entry == null) {
+            return failedFuture(new TieringException("the index has no entry at offset=" + offset));
+        }
+        return entry.level() == level
+                ? completedFuture(entry)
+                : loadChildren(entry).thenCompose(children -> findEntry(children, offset, level));
+    }
+
+    ObjectCache.Key createKey(ObjectRange range) {
+        return new ObjectCache.Key(partitionId, range);
+    }
+
+    private ByteBuffer checkContent(ObjectRange range, ByteBuffer bytes) {
+        if (!range.matchesBytes(bytes)) {
+            throw new TieringException(
+                    "key=" + prefix + range.name() + " fails its checksum at position=" + range.position());
+        }
+        return bytes.slice();
+    }
+}

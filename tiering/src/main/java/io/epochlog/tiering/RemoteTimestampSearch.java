@@ -1,0 +1,139 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.RecordCursor;
+import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.tiering.format.IndexEntry;
+import io.epochlog.tiering.format.TieringException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * S13: one search by timestamp among the uploaded records from {@code startOffset} to {@code endOffset}. It descends by the largest timestamps,
+ * and continues after a miss. Confined to the state thread.
+ */
+final class RemoteTimestampSearch {
+    /** Bounds the work for records with invalid timestamps, as the local search does: no valid record before the answer has the requested time. */
+    private static final int MAX_BLOCK_COUNT = 64;
+
+    private final TieringContext context;
+    private final PartitionObjects objects;
+    private final long startOffset;
+    private final long endOffset;
+    private TimestampLookup.@Nullable Found result;
+    private int blockCount;
+
+    RemoteTimestampSearch(TieringContext context, PartitionObjects objects, long startOffset, long endOffset) {
+        this.context = context;
+        this.objects = objects;
+        this.startOffset = startOffset;
+        this.endOffset = endOffset;
+    }
+
+    /** Finds the first record from {@code timestampMs} to {@code maxValidTimestampMs}, or else returns {@code fallback}. */
+    CompletableFuture<TimestampLookup> findFirst(
+            List<IndexEntry> entries, long timestampMs, long maxValidTimestampMs, TimestampLookup fallback) {
+        return visitBlocks(
+                        entries,
+                        false,
+                        entry -> result == null && entry.maxTimestampMs() >= timestampMs,
+                        (block, batches) -> {
+                            long limitMs = ++blockCount > MAX_BLOCK_COUNT ? Long.MAX_VALUE : maxValidTimestampMs;
+                            return scanBlock(
+                                    block,
+                                    batches,
+                                    records -> records.filter(record -> record.timestampMs() >= timestampMs
+                                                    && record.timestampMs() <= limitMs)
+                                            .findFirst());
+                        })
+                .thenApply(_ -> Objects.requireNonNullElse(result, fallback));
+    }
+
+    /** Finds the first record with the largest timestamp, among these records and the {@code later} one. */
+    CompletableFuture<TimestampLookup> findLargest(List<IndexEntry> entries, TimestampLookup later) {
+        result = later instanceof TimestampLookup.Found found ? found : null;
+        return visitBlocks(entries, true, entry -> entry.maxTimestampMs() > getLargestMs(), (block, batches) -> {
+                    long largestMs = getLargestMs();
+                    return scanBlock(
+                            block,
+                            batches,
+                            records -> records.filter(record -> record.timestampMs() > largestMs)
+                                    .max(Comparator.comparingLong(TimestampLookup.Found::timestampMs)));
+                })
+                .thenCompose(_ -> {
+                    TimestampLookup.Found largest = result;
+                    result = null;
+                    return largest == null
+                            ? completedFuture(later)
+                            : findFirst(entries, largest.timestampMs(), Long.MAX_VALUE, largest);
+                });
+    }
+
+    private long getLargestMs() {
+        return result == null ? Long.MIN_VALUE : result.timestampMs();
+    }
+
+    private CompletableFuture<Void> visitBlocks(
+            List<IndexEntry> entries,
+            boolean backward,
+            Predicate<IndexEntry> isCandidate,
+            BiFunction<IndexEntry, ByteBuffer, CompletableFuture<Void>> visitor) {
+        return Futures.runInOrder(backward ? entries.reversed() : entries, entry -> {
+            if (entry.endOffset() <= startOffset || entry.startOffset() >= endOffset || !isCandidate.test(entry)) {
+                return Futures.createCompleted();
+            }
+            return entry.level() == IndexEntry.BLOCK_LEVEL
+                    ? objects.loadBatches(entry).thenCompose(batches -> visitor.apply(entry, batches))
+                    : objects.loadChildren(entry)
+                            .thenCompose(children -> visitBlocks(children, backward, isCandidate, visitor));
+        });
+    }
+
+    /** Sets the result to the record that {@code selector} picks on the worker thread, if any. */
+    private CompletableFuture<Void> scanBlock(
+            IndexEntry block,
+            ByteBuffer batches,
+            Function<Stream<TimestampLookup.Found>, Optional<TimestampLookup.Found>> selector) {
+        context.blocks.markConsumed(objects.createKey(block.range()));
+        return context.runOnWorker(() -> selector.apply(IntStream.iterate(
+                                0,
+                                position -> position < batches.limit(),
+                                position -> position + BatchHeader.getBatchSize(batches, position))
+                        .mapToObj(position -> batches.slice(position, BatchHeader.getBatchSize(batches, position)))
+                        .flatMap(batch -> listRecords(batch).stream())
+                        .filter(record -> record.offset() >= startOffset && record.offset() < endOffset)))
+                .thenAccept(found -> found.ifPresent(record -> result = record));
+    }
+
+    private static List<TimestampLookup.Found> listRecords(ByteBuffer batch) {
+        List<TimestampLookup.Found> records = new ArrayList<>();
+        try (RecordCursor cursor = new RecordCursor(batch)) {
+            while (cursor.hasRemaining()) {
+                cursor.beginRecord();
+                records.add(new TimestampLookup.Found(
+                        BatchHeader.getBaseOffset(batch, 0) + cursor.getOffsetDelta(),
+                        cursor.getTimestampMs(),
+                        BatchHeader.getLeaderEpoch(batch, 0)));
+                cursor.skipContent();
+            }
+        } catch (RecordFormatException e) {
+            throw new TieringException(
+                    "the batch at offset=" + BatchHeader.getBaseOffset(batch, 0) + " is malformed: " + e.getMessage());
+        }
+        return records;
+    }
+}

@@ -1,0 +1,131 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.api.ProducerBlocksRequest;
+import io.epochlog.storage.api.RangeCopy;
+import io.epochlog.storage.api.RangeRequest;
+import io.epochlog.storage.api.RepairSource;
+import io.epochlog.storage.api.SnapshotCopy;
+import io.epochlog.storage.snapshot.LogSnapshot;
+import io.epochlog.storage.snapshot.ProducerBlocks;
+import io.epochlog.storage.snapshot.ProducerRun;
+import io.epochlog.tiering.format.IndexRoot;
+import io.epochlog.tiering.format.ObjectRange;
+import io.epochlog.tiering.format.TieringException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** S3: copies a log's epoch history and producer state to the bucket, and back. Confined to the state thread. */
+final class StateTransfer {
+    private StateTransfer() {}
+
+    /** Returns the value of {@link IndexRoot#state} for {@code endOffset}. */
+    static CompletableFuture<List<ObjectRange>> uploadState(
+            RepairSource localLogs, PartitionId partitionId, long endOffset, ObjectWriter writer) {
+        CompletableFuture<@Nullable SnapshotCopy> export = new CompletableFuture<>();
+        localLogs.readSnapshot(partitionId, endOffset, export::complete);
+        return export.thenCompose(copy -> {
+            LogSnapshot snapshot = copy == null ? null : copy.snapshot();
+            if (snapshot == null || snapshot.offset() != endOffset) {
+                throw new TieringException("the producer state at offset=" + endOffset + " is unavailable");
+            }
+            ProducerRun file = snapshot.producerFile();
+            return writer.writeObject(
+                            writer.formatName(endOffset, "state"), IndexRoot.STATE_FORMAT.encodeValue(snapshot))
+                    .thenCompose(header -> file == null
+                            ? completedFuture(List.of(header))
+                            : uploadParts(
+                                    localLogs,
+                                    new ProducerBlocksRequest(partitionId, file, 0),
+                                    writer,
+                                    List.of(header)));
+        });
+    }
+
+    /** Implements {@link RemoteStorage#downloadState} for a durable pointer. */
+    static void downloadState(
+            TieringContext context,
+            PartitionLog log,
+            CompletableFuture<IndexRoot> root,
+            BooleanSupplier canceled,
+            Consumer<@Nullable LogSnapshot> callback) {
+        PartitionObjects objects = new PartitionObjects(context, log.getPartitionId());
+        context.handleResult(
+                root.thenCompose(loaded -> objects.readRange(loaded.state().getFirst()))
+                        .thenApply(IndexRoot.STATE_FORMAT::decodeValue),
+                "read the state of partition=" + log.getPartitionId() + ", without which its leader cannot start",
+                snapshot -> context.loop.execute(() -> {
+                    if (snapshot == null || canceled.getAsBoolean()) {
+                        callback.accept(null);
+                    } else if (snapshot.producerFile() == null) {
+                        callback.accept(snapshot);
+                    } else {
+                        log.downloadSnapshot(
+                                snapshot,
+                                new PartSource(context, objects, root.join().state()),
+                                canceled,
+                                callback);
+                    }
+                }));
+    }
+
+    private static CompletableFuture<List<ObjectRange>> uploadParts(
+            RepairSource localLogs, ProducerBlocksRequest request, ObjectWriter writer, List<ObjectRange> ranges) {
+        if (request.firstIndex() == request.file().blockCount()) {
+            return completedFuture(ranges);
+        }
+        CompletableFuture<@Nullable ByteBuffer> read = new CompletableFuture<>();
+        localLogs.readProducerBlocks(request, read::complete);
+        return read.thenCompose(blocks -> {
+                    if (blocks == null) {
+                        throw new TieringException(
+                                "the producer file at offset=" + request.file().offset() + " is unreadable");
+                    }
+                    return writer.writeObject(
+                            writer.formatName(request.file().offset(), "producers" + request.firstIndex()), blocks);
+                })
+                .thenCompose(range -> uploadParts(
+                        localLogs,
+                        new ProducerBlocksRequest(
+                                request.partitionId(),
+                                request.file(),
+                                request.firstIndex() + range.length() / ProducerBlocks.BLOCK_BYTES),
+                        writer,
+                        Stream.concat(ranges.stream(), Stream.of(range)).toList()));
+    }
+
+    /** Serves only the producer file of one {@link IndexRoot#state}. */
+    private record PartSource(TieringContext context, PartitionObjects objects, List<ObjectRange> state)
+            implements RepairSource {
+        @Override
+        public void readProducerBlocks(ProducerBlocksRequest request, Consumer<@Nullable ByteBuffer> callback) {
+            int partIndex = 1;
+            for (int blockIndex = 0; blockIndex < request.firstIndex(); partIndex++) {
+                blockIndex += state.get(partIndex).length() / ProducerBlocks.BLOCK_BYTES;
+            }
+            context.handleResult(
+                    objects.readRange(state.get(partIndex)),
+                    "read the producer state of partition=" + request.partitionId(),
+                    callback);
+        }
+
+        @Override
+        public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
+            context.loop.execute(() -> callback.accept(null));
+        }
+
+        @Override
+        public void readSnapshot(
+                PartitionId partitionId, long logStartOffset, Consumer<@Nullable SnapshotCopy> callback) {
+            context.loop.execute(() -> callback.accept(null));
+        }
+    }
+}

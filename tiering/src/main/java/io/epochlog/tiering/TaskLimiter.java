@@ -1,0 +1,36 @@
+package io.epochlog.tiering;
+
+import io.epochlog.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Runs a bounded number of asynchronous tasks at once, and the others in FIFO order. Confined to the state thread. */
+final class TaskLimiter {
+    private final EventLoop loop;
+    private final Deque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
+    private int freeCount;
+
+    TaskLimiter(EventLoop loop, int maxTaskCount) {
+        this.loop = loop;
+        freeCount = maxTaskCount;
+    }
+
+    <T> CompletableFuture<T> runTask(Supplier<CompletableFuture<T>> task) {
+        CompletableFuture<Void> permit = new CompletableFuture<>();
+        waiters.add(permit);
+        grantPermits();
+        return permit.thenCompose(_ -> task.get()).whenComplete((_, _) -> {
+            freeCount++;
+            loop.execute(this::grantPermits);
+        });
+    }
+
+    private void grantPermits() {
+        while (freeCount > 0 && !waiters.isEmpty()) {
+            freeCount--;
+            waiters.removeFirst().complete(null);
+        }
+    }
+}

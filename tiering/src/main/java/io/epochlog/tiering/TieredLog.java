@@ -1,0 +1,169 @@
+package io.epochlog.tiering;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
+import io.epochlog.storage.common.Search;
+import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.tiering.format.IndexEntry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The {@link RemoteLog} of one leadership. It only reads; {@link Uploader} and {@link LogMaintenance} change the bucket. */
+final class TieredLog implements RemoteLog {
+    private static final int PREFETCH_BLOCK_COUNT = 8;
+    private static final long LOOKUP_TIMEOUT_MS = 3_000;
+
+    private final TieringContext context;
+    private final PartitionLeader leader;
+    private final PartitionObjects objects;
+    private RemotePointer pointer = RemotePointer.NONE;
+    private long pointerImageIndex = -1;
+    private boolean deletionStable;
+    private boolean retentionSearchRunning;
+
+    TieredLog(TieringContext context, PartitionLeader leader, PartitionObjects objects) {
+        this.context = context;
+        this.leader = leader;
+        this.objects = objects;
+        // A local start above the deleted offset does not show that this replica has applied, and so awaited, the
+        // deletion (R16).
+        deletionStable = leader.getDeletedOffset() == 0 || getPointer().isEmpty();
+        if (!deletionStable) {
+            context.controller.awaitStableLogStarts(() -> deletionStable = true);
+        }
+    }
+
+    @Override
+    public RemotePointer getPointer() {
+        MetadataImage image = context.controller.getImage();
+        if (image.getIndex() != pointerImageIndex) {
+            pointerImageIndex = image.getIndex();
+            pointer = image.getRemote().getPointer(leader.getPartitionId());
+        }
+        return pointer;
+    }
+
+    @Override
+    public boolean isLogStartKnown() {
+        return deletionStable && coversOffsetsBelow(leader.getLog().getLogStartOffset());
+    }
+
+    @Override
+    public CompletableFuture<Block> loadBlock(long offset) {
+        CompletableFuture<Block> block = findBlock(offset)
+                .thenCompose(entry -> objects.loadBatches(entry)
+                        .thenApply(batches ->
+                                new RemoteBlock(entry, batches, reachedEnd -> handleRead(entry, reachedEnd))));
+        if (block.isDone() && !block.isCompletedExceptionally()) {
+            return block;
+        }
+        context.handleResult(block, "read partition=" + leader.getPartitionId() + " at offset=" + offset, _ -> {});
+        return block;
+    }
+
+    @Override
+    public void extendLookup(
+            long timestampMs, long localStartOffset, TimestampLookup localResult, Consumer<TimestampLookup> callback) {
+        TimestampLookup interrupted = new TimestampLookup.Interrupted();
+        long startOffset = leader.getDeletedOffset();
+        if (localResult instanceof TimestampLookup.Interrupted
+                || !deletionStable
+                || !coversOffsetsBelow(localStartOffset)) {
+            callback.accept(interrupted);
+        } else if (localStartOffset <= startOffset || getPointer().maxTimestampMs() < timestampMs) {
+            callback.accept(localResult);
+        } else {
+            RemoteTimestampSearch search = new RemoteTimestampSearch(context, objects, startOffset, localStartOffset);
+            long maxValidMs =
+                    timestampMs <= leader.getMaxValidTimestampMs() ? leader.getMaxValidTimestampMs() : Long.MAX_VALUE;
+            CompletableFuture<TimestampLookup> lookup = objects.loadRoot(getPointer())
+                    .thenCompose(root -> timestampMs == TimestampLookup.MAX_TIMESTAMP
+                            ? search.findLargest(root.entries(), localResult)
+                            : search.findFirst(root.entries(), timestampMs, maxValidMs, localResult));
+            context.handleResult(
+                    lookup.applyToEither(
+                            context.awaitDelay(LOOKUP_TIMEOUT_MS).thenApply(_ -> interrupted), result -> result),
+                    "search partition=" + leader.getPartitionId() + " for timestampMs=" + timestampMs,
+                    result -> callback.accept(
+                            result == null
+                                            || (result instanceof TimestampLookup.Found found
+                                                    && found.offset() < leader.getDeletedOffset())
+                                    ? interrupted
+                                    : result));
+        }
+    }
+
+    @Override
+    public long findRetentionOffset(long maxStampMs, long retentionBytes) {
+        if (retentionSearchRunning
+                || getPointer().isEmpty()
+                || leader.getLog().getLogStartOffset() <= leader.getDeletedOffset()) {
+            return 0;
+        }
+        CompletableFuture<Long> offset = objects.loadRoot(getPointer()).thenCompose(root -> {
+            long endBytes = root.entries().getLast().cumulativeBytes();
+            return findDueEnd(
+                    root.entries(),
+                    entry -> entry.stampMs() <= maxStampMs
+                            || (retentionBytes >= 0 && endBytes - entry.cumulativeBytes() >= retentionBytes),
+                    0);
+        });
+        // A search that has to load pages only fills the cache for the next call.
+        retentionSearchRunning = true;
+        context.handleResult(
+                offset,
+                "apply the retention of partition=" + leader.getPartitionId(),
+                _ -> retentionSearchRunning = false);
+        return offset.exceptionally(_ -> 0L).getNow(0L);
+    }
+
+    /** Returns whether every record below {@code offset} is deleted or in the bucket. */
+    private boolean coversOffsetsBelow(long offset) {
+        long deletedOffset = leader.getDeletedOffset();
+        return offset <= deletedOffset
+                || (getPointer().containsOffset(deletedOffset)
+                        && offset <= getPointer().endOffset());
+    }
+
+    private CompletableFuture<Long> findDueEnd(
+            List<IndexEntry> entries, Predicate<IndexEntry> isDue, long earlierEndOffset) {
+        int dueCount = Search.countPrefix(entries.size(), index -> isDue.test(entries.get(index)));
+        long endOffset =
+                dueCount == 0 ? earlierEndOffset : entries.get(dueCount - 1).endOffset();
+        return dueCount == entries.size() || entries.get(dueCount).level() == IndexEntry.OBJECT_LEVEL
+                ? completedFuture(endOffset)
+                : objects.loadChildren(entries.get(dueCount))
+                        .thenCompose(children -> findDueEnd(children, isDue, endOffset));
+    }
+
+    private CompletableFuture<IndexEntry> findBlock(long offset) {
+        return objects.loadRoot(getPointer())
+                .thenCompose(root -> objects.findEntry(root.entries(), offset, IndexEntry.BLOCK_LEVEL));
+    }
+
+    private void handleRead(IndexEntry block, boolean reachedEnd) {
+        if (reachedEnd) {
+            context.blocks.markConsumed(objects.createKey(block.range()));
+        }
+        prefetchBlocks(block.endOffset(), PREFETCH_BLOCK_COUNT);
+    }
+
+    /** S14: the blocks load in parallel. */
+    private void prefetchBlocks(long offset, int blockCount) {
+        if (blockCount > 0 && offset < leader.getLog().getLogStartOffset()) {
+            String action = "prefetch from partition=" + leader.getPartitionId();
+            context.handleResult(findBlock(offset), action, block -> {
+                if (block != null && context.blocks.mayPrefetch(objects.createKey(block.range()))) {
+                    context.handleResult(objects.loadBatches(block), action, _ -> {});
+                    prefetchBlocks(block.endOffset(), blockCount - 1);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.epochlog.tiering;
+
+import io.epochlog.runtime.Metrics;
+
+/** The counters of tiered storage. */
+final class TieringMetrics {
+    final Metrics.Counter uploadedBytes;
+    final Metrics.Counter readBytes;
+    final Metrics.Counter failures;
+    final Metrics.Counter localDrops;
+    final Metrics.Counter deletedObjects;
+    final Metrics.Counter replacedObjects;
+    final Metrics.Counter adoptedPointers;
+    final Metrics.Counter stateDownloads;
+
+    TieringMetrics(Metrics metrics) {
+        uploadedBytes = metrics.createCounter("tiering_uploaded_bytes_total", "Bytes stored in the bucket.");
+        readBytes = metrics.createCounter(
+                "tiering_read_bytes_total", "Bytes of records read from the bucket for consumers.");
+        failures =
+                metrics.createCounter("tiering_failures_total", "Failed uploads, reads and deletions in the bucket.");
+        localDrops =
+                metrics.createCounter("tiering_local_drops_total", "Objects whose local copy a leader has dropped.");
+        deletedObjects = metrics.createCounter("tiering_deleted_objects_total", "Objects deleted from the bucket.");
+        replacedObjects = metrics.createCounter(
+                "tiering_replaced_objects_total", "Objects that the bucket had lost, uploaded again.");
+        adoptedPointers = metrics.createCounter(
+                "tiering_adopted_pointers_total", "Pointers that the metadata had lost, restored from the bucket.");
+        stateDownloads = metrics.createCounter(
+                "tiering_state_downloads_total",
+                "Leaders that lacked uploaded records, and continued from the bucket.");
+    }
+}
