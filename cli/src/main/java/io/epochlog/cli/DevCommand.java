@@ -1,9 +1,11 @@
 package io.epochlog.cli;
 
 import io.epochlog.launcher.PortRange;
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.EmbeddedCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.ref.Reference;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ import picocli.CommandLine.Spec;
             "It prints its bootstrap servers once it is ready, creates topics automatically, and deletes its data when it is stopped."
         })
 final class DevCommand implements Callable<Integer> {
+    private static final int MAX_PORT = 65_536 - EmbeddedCluster.BROKER_COUNT;
+
     @Spec
     CommandSpec command;
 
@@ -43,13 +47,18 @@ final class DevCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (port < 0 || port > MAX_PORT) {
+            throw new CommandLine.ParameterException(
+                    command.commandLine(), "--port=" + port + " is not from 0 to " + MAX_PORT);
+        }
+        EmbeddedCluster cluster = new EmbeddedCluster();
         PrintWriter output = command.commandLine().getOut();
         // Nodes log to standard output, which here carries only the result.
         System.setOut(System.err);
         try (PortRange ports =
                 PortRange.reservePorts(EmbeddedCluster.INTERNAL_PORT_COUNT + EmbeddedCluster.BROKER_COUNT)) {
             int firstKafkaPort = port == 0 ? ports.getBasePort() + EmbeddedCluster.INTERNAL_PORT_COUNT : port;
-            new EmbeddedCluster().startNodes(firstKafkaPort, ports.getBasePort(), settings);
+            cluster.startNodes(firstKafkaPort, ports.getBasePort(), settings);
             String bootstrapServers = IntStream.range(0, EmbeddedCluster.BROKER_COUNT)
                     .mapToObj(index -> "127.0.0.1:" + (firstKafkaPort + index))
                     .collect(Collectors.joining(","));
@@ -57,6 +66,10 @@ final class DevCommand implements Callable<Integer> {
             output.println(bootstrapServers);
             output.flush();
             Thread.currentThread().join();
+        } catch (OperatorException e) {
+            throw new CommandLine.ParameterException(command.commandLine(), e.getMessage(), e);
+        } finally {
+            Reference.reachabilityFence(cluster);
         }
         return CommandLine.ExitCode.OK;
     }

@@ -1,8 +1,8 @@
 package io.epochlog.server;
 
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
-import io.epochlog.server.monitoring.Logging;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.utils.Utils;
 
 /** One controller and three brokers in this process. A failure of one ends it, and its end deletes their data. */
 public final class EmbeddedCluster {
@@ -43,11 +42,16 @@ public final class EmbeddedCluster {
     /** The garbage collector would otherwise be free to release the directory locks. */
     private final List<NodeAssembly> nodes = new ArrayList<>();
 
-    private boolean deleted;
+    /** Its input stays open until this process ends, however that happens. Only then can no node write. */
+    private final Process cleaner;
 
     public EmbeddedCluster() throws IOException {
         directory = Files.createTempDirectory("epochlog-dev-");
-        Runtime.getRuntime().addShutdownHook(new Thread(this::deleteData, "shutdown"));
+        // Deletion evidence: the directory has a new name. setsid keeps the terminal's signals from the child.
+        cleaner = new ProcessBuilder("setsid", "sh", "-c", "read -r line; rm -r -- \"$0\"", directory.toString())
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     /**
@@ -57,13 +61,12 @@ public final class EmbeddedCluster {
      */
     public void startNodes(int firstKafkaPort, int firstInternalPort, Map<String, String> settings)
             throws InterruptedException {
-        ServerMain.prepareJvm(this::handleFailure);
+        ServerMain.prepareJvm();
         List<NodeConfig> configs = new ArrayList<>();
         for (int index = 0; index <= BROKER_COUNT; index++) {
             boolean isBroker = index < BROKER_COUNT;
             int nodeId = isBroker ? index : CONTROLLER_ID;
-            Map<String, String> entries = new HashMap<>(DEFAULT_SETTINGS);
-            entries.putAll(settings);
+            Map<String, String> entries = new HashMap<>();
             entries.put("node.id", String.valueOf(nodeId));
             entries.put("node.role", isBroker ? "broker" : "controller");
             entries.put("data.directory", "node-" + nodeId);
@@ -71,13 +74,20 @@ public final class EmbeddedCluster {
             entries.put("kafka.port", String.valueOf(firstKafkaPort + index % BROKER_COUNT));
             entries.put("peer.port", String.valueOf(firstInternalPort + 2 * index));
             entries.put("metrics.port", String.valueOf(firstInternalPort + 2 * index + 1));
+            settings.forEach((key, value) -> {
+                if (entries.putIfAbsent(key, value) != null) {
+                    throw new OperatorException(
+                            "setting " + key + " is derived from the cluster layout and cannot be set");
+                }
+            });
+            DEFAULT_SETTINGS.forEach(entries::putIfAbsent);
             configs.add(new NodeConfig(entries, directory));
         }
         NodeConfig controller = configs.getLast();
-        ServerMain.configureLogging(controller, this::handleFailure);
+        ServerMain.configureLogging(controller);
         List<Thread> starts = new ArrayList<>();
         for (NodeConfig config : configs.reversed()) {
-            NodeAssembly node = new NodeAssembly(config, this::handleFailure);
+            NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);
             nodes.add(node);
             starts.add(Thread.ofPlatform().name("start-" + config.getNodeId()).start(node::startNode));
         }
@@ -85,23 +95,8 @@ public final class EmbeddedCluster {
         for (Thread start : starts) {
             start.join();
         }
-    }
-
-    /** Nodes fail once their files are deleted, which is no error. */
-    private synchronized void handleFailure(Throwable failure) {
-        if (!deleted) {
-            ServerMain.haltProcess(failure, this::deleteData);
-        }
-    }
-
-    /** Deletion evidence: the constructor created the directory under a new name. Running nodes create no file in the renamed one. */
-    private synchronized void deleteData() {
-        deleted = true;
-        Logging.stopLogging();
-        try {
-            Utils.delete(Files.move(directory, Path.of(directory + ".deleted")).toFile());
-        } catch (IOException e) {
-            System.err.println("epochlog: cannot delete directory=" + directory + ": " + e);
+        if (!cleaner.isAlive()) {
+            throw new OperatorException("the process that deletes directory=" + directory + " has ended early");
         }
     }
 }

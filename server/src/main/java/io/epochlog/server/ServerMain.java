@@ -11,7 +11,6 @@ import io.epochlog.server.peer.HostResolver;
 import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +34,10 @@ public final class ServerMain {
     /** Runs the node that {@code configFile} and {@code environment} describe, until the process ends. */
     public static void runNode(@Nullable Path configFile, Map<String, String> environment) throws InterruptedException {
         try {
-            prepareJvm(ServerMain::haltProcess);
+            prepareJvm();
             NodeConfig config = NodeConfig.readConfig(configFile, environment);
             checkJvmRole(config.getValue(Catalog.NODE_ROLE), environment.get(JVM_ROLE_VARIABLE));
-            configureLogging(config, ServerMain::haltProcess);
+            configureLogging(config);
             NodeAssembly node = new NodeAssembly(config, ServerMain::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
             node.startNode();
@@ -54,15 +53,15 @@ public final class ServerMain {
     }
 
     /** Precedes the first use of Kafka's classes and of a host name. */
-    static void prepareJvm(Consumer<Throwable> failureHandler) {
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> failureHandler.accept(failure));
+    static void prepareJvm() {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         KeyedCollectionInstaller.installCollections();
         HostResolver.configureJvmCache();
     }
 
-    static void configureLogging(NodeConfig config, Consumer<Throwable> failureHandler) {
+    static void configureLogging(NodeConfig config) {
         Logging.configureLogging(config.getValue(Catalog.LOG_FORMAT).equals("json"));
-        SwallowedFailureAppender.attachToRaftLogger(failureHandler);
+        SwallowedFailureAppender.attachToRaftLogger(ServerMain::haltProcess);
         Logging.setLevel(config.getValue(Catalog.LOG_LEVEL));
     }
 
@@ -79,12 +78,8 @@ public final class ServerMain {
         Logging.stopLogging();
     }
 
-    private static void haltProcess(Throwable failure) {
-        haltProcess(failure, () -> {});
-    }
-
     /** Does not return, so the failed thread does no further work. Later failures wait for the first. */
-    static synchronized void haltProcess(Throwable failure, Runnable cleanup) {
+    static synchronized void haltProcess(Throwable failure) {
         boolean expected = failure instanceof OperatorException;
         boolean hostNotReady =
                 failure instanceof HostNotReadyException || failure.getCause() instanceof HostNotReadyException;
@@ -95,7 +90,6 @@ public final class ServerMain {
             Logging.stopLogging();
             String cause = expected ? failure.getMessage() : "stopped by " + failure;
             System.err.println("epochlog: " + Logging.escapeText(cause));
-            cleanup.run();
         } finally {
             Runtime.getRuntime().halt(expected && !hostNotReady ? EXIT_OPERATOR_ERROR : EXIT_RESTARTABLE);
         }

@@ -2,6 +2,7 @@ package io.epochlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.launcher.Polling;
 import io.epochlog.runtime.Release;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
@@ -11,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +43,7 @@ class DevCommandTest {
             cluster.getProcess().destroy();
 
             assertThat(cluster.waitForExit().getLines()).containsExactly(bootstrapServers);
-            assertThat(directory).isDirectoryNotContaining("glob:**/epochlog-dev-*");
+            waitForDeletion();
         }
     }
 
@@ -54,7 +56,20 @@ class DevCommandTest {
                             .errorOutput())
                     .contains("kafka.port");
         }
-        assertThat(directory).isDirectoryNotContaining("glob:**/epochlog-dev-*");
+        waitForDeletion();
+    }
+
+    @Test
+    void refusesSettingThatItWouldIgnore() {
+        createCommand(0).addArguments("--set", "data.directory=kept").run().assertFailure(2, "data.directory");
+        waitForDeletion();
+    }
+
+    private void waitForDeletion() {
+        assertThat(Polling.waitUntil(
+                        StockClients.TIMEOUT,
+                        () -> Stream.of(directory.toFile().list()).noneMatch(name -> name.startsWith("epochlog-dev-"))))
+                .isTrue();
     }
 
     private TestProcess createCommand(int port) {
