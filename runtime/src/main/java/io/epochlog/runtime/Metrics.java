@@ -18,12 +18,12 @@ public interface Metrics {
     /** Registering a name again replaces its family. */
     void registerGaugeFamily(GaugeFamily family);
 
-    /** Merges the values of two shards: a duration or a flag is that of the worse shard, and everything else is a sum. */
+    /** Merges the values of two shards: a duration, a flag or a progress is that of the worse shard, and everything else is a sum. */
     static long mergeGaugeValues(String name, long first, long second) {
         if (name.endsWith("_milliseconds") || name.endsWith("_seconds") || name.endsWith("_full")) {
             return Math.abs(first) >= Math.abs(second) ? first : second;
         }
-        return first + second;
+        return name.endsWith("_percent") ? Math.min(first, second) : first + second;
     }
 
     /** A monotonic count. */

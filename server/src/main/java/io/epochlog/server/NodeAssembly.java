@@ -13,6 +13,8 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.api.ReplicationSettings;
+import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.runtime.node.NodeRuntime;
@@ -21,6 +23,7 @@ import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.ClientLimits;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.disk.FileDisk;
+import io.epochlog.server.disk.ShardDirectories;
 import io.epochlog.server.disk.TmpfsProofDirectory;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Sockets;
@@ -48,11 +51,15 @@ import io.epochlog.tiering.TieringSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -82,6 +89,9 @@ final class NodeAssembly {
     private final TcpPeerNetwork network;
     private final ClientLimits clientLimits;
     private final NodeRuntime runtime;
+    private final ShardDirectories directories;
+    private final SortedMap<Integer, IoLoop> shardLoops = new TreeMap<>();
+    private final List<NodeRuntime> shardRuntimes = new ArrayList<>();
     private final MonitoringServer monitoring;
     private volatile @Nullable BrokerNode startedBroker;
     private volatile Runnable kafkaPortCloser = () -> {};
@@ -97,6 +107,11 @@ final class NodeAssembly {
         }
         FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory());
         Linux.denyAccessToOthers(config.getDataDirectory());
+        List<Path> entries = config.getDataDirectories();
+        directories = ShardDirectories.openDirectories(
+                disk,
+                entries.subList(1, entries.size()),
+                config.isBroker() ? new ShardCountPolicy(config, disk) : _ -> 1);
         try (var _ = new NativeLibraryDirectory(config.getDataDirectory())) {
             security = NodeSecurity.load(config);
             transport = config.selectTransport();
@@ -105,8 +120,13 @@ final class NodeAssembly {
             }
         }
         metrics = new PrometheusMetrics(config.getMaxSeriesCount());
-        NodeMetrics.registerMetrics(metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), disk);
+        NodeMetrics.registerMetrics(metrics, config.getNodeId(), config.getValue(Catalog.NODE_ROLE), directories);
         security.reloader().start(metrics, new WorkerThreads(failureHandler));
+        if (directories.shardCount() > 1 && transport == Transport.IO_URING) {
+            throw new OperatorException(
+                    "network.transport=io_uring cannot move a socket between threads, which shard.count="
+                            + directories.shardCount() + " needs; use epoll");
+        }
         stateLoop = startIoLoop("state");
         network = new TcpPeerNetwork(
                 config.getNodeId(),
@@ -115,7 +135,8 @@ final class NodeAssembly {
                 config.getValue(Catalog.PEER_CONNECT_TIMEOUT_MS),
                 config.getValue(Catalog.PEER_MAX_CONNECTIONS).intValue(),
                 security.peerTls());
-        long descriptorCount = FileDisk.getAvailableDescriptorCount();
+        long descriptorCount =
+                FileDisk.getAvailableDescriptorCount(directories.disks().size());
         clientLimits = config.applySettings(ClientLimits.DEFAULTS).limitToOpenFiles(descriptorCount);
         network.limitPendingConnections(descriptorCount - (config.isBroker() ? clientLimits.maxConnections() : 0));
         network.bindPort(config.getPeerAddress());
@@ -126,25 +147,44 @@ final class NodeAssembly {
                 stateLoop,
                 new WorkerThreads(failureHandler),
                 disk,
-                new TmpfsProofDirectory(
-                        config.getProofDirectory(System.getenv()), config.getDataDirectory(), config.getNodeId()),
+                openProofDirectory(disk),
                 network,
                 // A controller generates a secret, which the cluster ID from the same generator must not reveal.
                 config.isBroker() ? new SplittableRandom(new SecureRandom().nextLong()) : new SecureRandom(),
                 metrics);
+        shardLoops.put(0, stateLoop);
+        shardRuntimes.add(runtime);
+        directories.disks().tailMap(1).forEach(this::addShard);
+    }
+
+    private void addShard(int shardIndex, FileDisk disk) {
+        IoLoop loop = startIoLoop(NodeRuntime.formatThreadName("state", shardIndex));
+        shardLoops.put(shardIndex, loop);
+        shardRuntimes.add(runtime.createShardRuntime(
+                shardIndex,
+                loop,
+                disk,
+                openProofDirectory(disk),
+                network.createShardNetwork(shardIndex, loop),
+                metrics.createShardMetrics(loop)));
+    }
+
+    private ProofDirectory openProofDirectory(FileDisk disk) {
+        return new TmpfsProofDirectory(config.getProofDirectory(System.getenv()), disk.getRoot(), config.getNodeId());
     }
 
     void startNode() {
         LOGGER.info(
-                "Starting {} {}: data.directory={} peer.port={} metrics.port={} network.transport={}",
+                "Starting {} {}: data.directory={} shard.count={} peer.port={} metrics.port={} network.transport={}",
                 config.getValue(Catalog.NODE_ROLE),
                 config.getNodeId(),
-                config.getDataDirectory(),
+                config.getEntries().get(Catalog.DATA_DIRECTORY.key()),
+                directories.shardCount(),
                 config.getPeerAddress().getPort(),
                 monitoring.getPort(),
                 stateLoop.getTransport().name().toLowerCase(Locale.ROOT));
         monitoring.markStarted(config.isBroker() ? startBroker() : startController(), this::isBrokerReady);
-        StallMonitor.monitorLoop(stateLoop, metrics);
+        shardLoops.values().forEach(loop -> StallMonitor.monitorLoop(loop, metrics));
     }
 
     /** Blocks until a broker has handed over its partitions. Any thread may call this. */
@@ -179,7 +219,7 @@ final class NodeAssembly {
         S3Settings bucketSettings = S3Settings.readFrom(config);
         BrokerSettings settings = new BrokerSettings(
                 config.getValue(Catalog.CONTROLLERS),
-                config.getBrokerProfile(),
+                config.getBrokerProfile().withShards(directories.shardCount(), directories.listOfflineShardIndexes()),
                 config.applySettings(StorageSettings.DEFAULTS)
                         .withAdoption(config.applySettings(AdoptionSettings.DEFAULTS)),
                 config.applySettings(ScrubSettings.DEFAULTS),
@@ -195,27 +235,37 @@ final class NodeAssembly {
         List<Integer> kafkaPorts = config.mapListeners((_, listener) -> checkPortIsFree(listener.getKafkaAddress()));
         Watchdog watchdog = new Watchdog(exitReport);
         network.setControlAddressListener(watchdog::trackController);
-        BrokerNode broker = awaitRecovery(result -> BrokerNode.start(List.of(runtime), settings, result::complete));
+        BrokerNode broker = awaitRecovery(result -> BrokerNode.start(shardRuntimes, settings, result::complete));
         startedBroker = broker;
         stateLoop.execute(() -> prefetchPeerAddresses(broker.getController()));
 
         List<IoLoop> networkLoops = new ArrayList<>();
-        int threadCount = config.computeNetworkThreadCount(Runtime.getRuntime().availableProcessors());
+        int threadCount = shardLoops.size() > 1
+                ? 0
+                : config.computeNetworkThreadCount(Runtime.getRuntime().availableProcessors());
         for (int index = 0; index < threadCount; index++) {
             networkLoops.add(startIoLoop("network-" + index));
             StallMonitor.monitorLoop(networkLoops.getLast(), metrics);
         }
-        if (threadCount > 0) {
+        if (threadCount > 0 || shardLoops.size() > 1) {
             DataPathThreads.shortenTimeSlices();
         }
-        (networkLoops.isEmpty() ? List.of(stateLoop) : networkLoops)
+        (networkLoops.isEmpty() ? shardLoops.values() : networkLoops)
                 .forEach(loop -> loop.sampleReads(runtime.metrics()));
-        UtilizationSampler.startSampling(runtime.batchingDelay(), runtime.cpuSaturation(), stateLoop, networkLoops);
-        KafkaListener listener = new KafkaListener(stateLoop, networkLoops, clientLimits, metrics, broker::openSession);
+        for (NodeRuntime shard : shardRuntimes) {
+            UtilizationSampler.startSampling(
+                    shard.batchingDelay(),
+                    shard.cpuSaturation(),
+                    Objects.requireNonNull(shardLoops.get(shard.shardIndex())),
+                    networkLoops,
+                    shardRuntimes.size());
+        }
+        KafkaListener listener = new KafkaListener(
+                List.copyOf(shardLoops.values()), networkLoops, clientLimits, metrics, broker::openSession);
 
         if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
             listener.setConnectionTracker(watchdog::trackConnection);
-            watchdog.startProcess(stateLoop, kafkaPorts, metrics);
+            watchdog.startProcess(stateLoop, broker::getLoopStallMs, kafkaPorts, metrics);
         }
         for (NodeSecurity.ClientPort port : security.clientPorts()) {
             LOGGER.info(

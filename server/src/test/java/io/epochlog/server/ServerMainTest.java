@@ -57,7 +57,7 @@ class ServerMainTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"data.directory=${DATA_DIRECTORY}", "data.directory=TEMP/a,TEMP/b", "advertised.host=localhost:9"
+            strings = {"data.directory=${DATA_DIRECTORY}", "data.directory=TEMP/a:TEMP/b", "advertised.host=localhost:9"
             })
     void refusesValueThatItWouldMisread(String template) throws Exception {
         String entry = template.replace("TEMP", directory.toString());

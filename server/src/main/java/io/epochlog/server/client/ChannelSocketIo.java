@@ -61,6 +61,7 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
     @Override
     public SocketIo attachSocket(ClientLoop target, Listener newListener) {
         loop = target.getLoop();
+        TlsContext.setLoop(channel, loop);
         listener = newListener;
         return this;
     }

@@ -7,6 +7,7 @@ import io.epochlog.controller.client.ControllerClientSettings;
 import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
+import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.raft.common.RaftSettings;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.runtime.Invariants;
@@ -20,6 +21,7 @@ import io.epochlog.tiering.TieringSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,11 +40,16 @@ public final class Catalog {
             define("node.id", ValueType.NODE_ID, null, "Unique among the brokers and controllers of a cluster.");
     public static final Setting<String> NODE_ROLE =
             define("node.role", createChoice("broker", "controller"), null, "What this process is.");
-    public static final Setting<String> DATA_DIRECTORY = define(
+    public static final Setting<List<String>> DATA_DIRECTORY = define(
             "data.directory",
-            ValueType.PATH,
+            ValueType.PATHS,
             null,
-            "Created if absent. A relative path starts at the directory of the configuration file.");
+            "Created if absent. A relative path starts at the directory of the configuration file. A broker takes one directory for each disk; the first must stay first.");
+    public static final Setting<Optional<Long>> SHARD_COUNT = define(
+            "shard.count",
+            createRange("shards", 1, BrokerProfile.MAX_SHARD_COUNT).allowAuto(),
+            "auto",
+            "Each shard has its own thread, write-ahead log and cache; see shards.md. auto is one for each directory, and at least as many as exist.");
     public static final Setting<Optional<String>> PROOF_DIRECTORY = define(
             "proof.directory",
             ValueType.PATH.allowAuto(),
@@ -101,7 +108,7 @@ public final class Catalog {
             "network.threads",
             createRange("threads", 0, 64).allowAuto(),
             "auto",
-            "Threads for client connections; with 0 the state thread carries them. auto is half the cores, rounded down, at most 4.");
+            "Threads for client connections; with 0 the state thread carries them. auto is half the cores, rounded down, at most 4. Several shards have none.");
 
     public static final Setting<Long> PEER_CONNECT_TIMEOUT_MS = define(
             "peer.connect.timeout.ms",

@@ -26,6 +26,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's validated configuration. Every error is an {@link OperatorException} that names the key. Immutable. */
@@ -66,8 +67,11 @@ public final class NodeConfig {
         listenAddress = resolveHost(getValue(Catalog.LISTEN_HOST));
         textsByKey.put(
                 Catalog.DATA_DIRECTORY.key(),
-                baseDirectory.resolve(getValue(Catalog.DATA_DIRECTORY)).toString());
+                getValue(Catalog.DATA_DIRECTORY).stream()
+                        .map(path -> baseDirectory.resolve(path).toString())
+                        .collect(Collectors.joining(",")));
         checkRole();
+        checkDataDirectories();
         listenersByName.put(BrokerProfile.DEFAULT_LISTENER, this);
         listenersByName.putAll(ListenerKeys.parseListeners(entries, baseDirectory));
         checkListeners();
@@ -159,8 +163,13 @@ public final class NodeConfig {
         return baseDirectory.resolve(path);
     }
 
+    /** Returns the directory of a controller, or of a broker's shard 0. */
     public Path getDataDirectory() {
-        return Path.of(getValue(Catalog.DATA_DIRECTORY));
+        return getDataDirectories().getFirst();
+    }
+
+    public List<Path> getDataDirectories() {
+        return getValue(Catalog.DATA_DIRECTORY).stream().map(Path::of).toList();
     }
 
     /** systemd sets {@code RUNTIME_DIRECTORY} in {@code environment} for a unit with {@code RuntimeDirectory=}. */
@@ -238,6 +247,22 @@ public final class NodeConfig {
         if (isBroker() == getValue(Catalog.CONTROLLERS).containsKey(getNodeId())) {
             throw new OperatorException("node.id=%d with node.role=%s must %sbe listed in controllers"
                     .formatted(getNodeId(), getValue(Catalog.NODE_ROLE), isBroker() ? "not " : ""));
+        }
+    }
+
+    private void checkDataDirectories() {
+        List<Path> paths = getDataDirectories().stream().map(Path::normalize).toList();
+        long maxCount = isBroker() ? getValue(Catalog.SHARD_COUNT).orElse((long) BrokerProfile.MAX_SHARD_COUNT) : 1;
+        if (paths.size() > maxCount) {
+            throw new OperatorException("data.directory lists " + paths.size() + " directories, but "
+                    + (isBroker()
+                            ? "each needs a shard, and shard.count is at most " + maxCount
+                            : "a controller takes one"));
+        }
+        for (Path path : paths) {
+            if (paths.stream().filter(other -> other.startsWith(path)).count() > 1) {
+                throw new OperatorException("data.directory lists " + path + " twice, or a directory inside it");
+            }
         }
     }
 

@@ -45,6 +45,12 @@ public record ValueType<T>(String expectedForm, Function<String, T> parser) {
         requireValid(text.matches("[^\\p{Cc},;]+") && !text.matches(".*[:\\s]/.*"));
         return Path.of(text).toString();
     });
+    static final ValueType<List<String>> PATHS = new ValueType<>(
+            "a path in the encoding of LANG, or several with commas between them",
+            text -> Arrays.stream(text.split(",", -1))
+                    .map(String::strip)
+                    .map(PATH.parser)
+                    .toList());
     static final ValueType<Map<Integer, Endpoint>> CONTROLLERS =
             new ValueType<>("id@host:port,... with distinct IDs and addresses", ValueType::parseControllers);
     static final ValueType<Set<Integer>> NODE_IDS = new ValueType<>(

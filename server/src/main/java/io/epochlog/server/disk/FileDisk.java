@@ -48,6 +48,8 @@ public final class FileDisk implements Disk, Closeable {
     private final long blockSize;
     private final @Nullable FileChannel lockChannel;
     private final DirectoryLock directoryLock;
+    private volatile int fileSystemShareCount = 1;
+    private volatile int maxIdleFileCount = computeMaxIdleFileCount(1);
     private final ReadRetrier retrier = new ReadRetrier();
 
     /** Null on an architecture for which all I/O goes through the JDK. */
@@ -244,16 +246,33 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public int getMaxIdleFileCount() {
-        return computeMaxIdleFileCount();
+        return maxIdleFileCount;
     }
 
-    /** Returns the process's limit on open files, less those that the store may keep open. */
-    public static long getAvailableDescriptorCount() {
-        return getMaxDescriptorCount() - computeMaxIdleFileCount();
+    /**
+     * Makes this disk report only its share of the file system's bytes and inodes. Each store decides alone whether its writes fit,
+     * so no two may count the same free space. Call before the store opens.
+     */
+    void setShares(int storeCountOnFileSystem, int storeCount) {
+        fileSystemShareCount = storeCountOnFileSystem;
+        maxIdleFileCount = computeMaxIdleFileCount(storeCount);
     }
 
-    private static int computeMaxIdleFileCount() {
-        return (int) Math.min(MAX_IDLE_FILE_COUNT, getMaxDescriptorCount() / 8);
+    public FileStore getFileStore() {
+        return fileStore;
+    }
+
+    public Path getRoot() {
+        return root;
+    }
+
+    /** Returns the process's limit on open files, less those that the stores may keep open. */
+    public static long getAvailableDescriptorCount(int storeCount) {
+        return getMaxDescriptorCount() - (long) storeCount * computeMaxIdleFileCount(storeCount);
+    }
+
+    private static int computeMaxIdleFileCount(int storeCount) {
+        return (int) Math.min(MAX_IDLE_FILE_COUNT, getMaxDescriptorCount() / 8 / storeCount);
     }
 
     private static long getMaxDescriptorCount() {
@@ -268,17 +287,18 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public long getUsableBytes() throws IOException {
-        return fileStore.getUsableSpace();
+        return fileStore.getUsableSpace() / fileSystemShareCount;
     }
 
     @Override
     public long getFreeInodeCount() throws IOException {
-        return abi == null ? Long.MAX_VALUE : InodeCounter.countFreeInodes(root);
+        long inodeCount = abi == null ? Long.MAX_VALUE : InodeCounter.countFreeInodes(root);
+        return inodeCount == Long.MAX_VALUE ? inodeCount : inodeCount / fileSystemShareCount;
     }
 
     @Override
     public long getTotalBytes() throws IOException {
-        return fileStore.getTotalSpace();
+        return fileStore.getTotalSpace() / fileSystemShareCount;
     }
 
     @Override
@@ -348,7 +368,7 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     /** Syncs the parent of each directory that it creates; otherwise a power loss could remove the whole directory. */
-    private static void createDurably(Path directory) throws IOException {
+    static void createDurably(Path directory) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDurably(parent);

@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Drives a broker's {@link BatchingDelay} with the CPU time of its busiest loop. Confined to the state thread. */
+/** Drives a shard's {@link BatchingDelay} with the CPU time of its busiest loop. Confined to the state thread. */
 public final class UtilizationSampler {
 
     private static final long SAMPLE_INTERVAL_MS = 50;
@@ -18,13 +18,16 @@ public final class UtilizationSampler {
     private final long[] cpuTimesNanos;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final int coreCount = system.getAvailableProcessors();
-    private final UtilizationTarget target = new UtilizationTarget(coreCount);
+    private final int shardCount;
+    private final UtilizationTarget target;
     private long processTimeNanos = system.getProcessCpuTime();
     private long sampleNanos;
     private long readSurplusBytes;
     private long sparseReadCount;
 
-    private UtilizationSampler(BatchingDelay delay, CpuSaturation saturation, List<IoLoop> loops) {
+    private UtilizationSampler(BatchingDelay delay, CpuSaturation saturation, List<IoLoop> loops, int shardCount) {
+        this.shardCount = shardCount;
+        target = new UtilizationTarget((double) coreCount / shardCount);
         this.delay = delay;
         this.saturation = saturation;
         this.loops = loops;
@@ -34,11 +37,15 @@ public final class UtilizationSampler {
 
     /** Also makes all these loops poll at the interval of {@code delay}. */
     public static void startSampling(
-            BatchingDelay delay, CpuSaturation saturation, IoLoop stateLoop, List<IoLoop> networkLoops) {
+            BatchingDelay delay,
+            CpuSaturation saturation,
+            IoLoop stateLoop,
+            List<IoLoop> networkLoops,
+            int shardCount) {
         List<IoLoop> loops =
                 Stream.concat(Stream.of(stateLoop), networkLoops.stream()).toList();
         loops.forEach(loop -> loop.setBatchingDelay(delay));
-        UtilizationSampler sampler = new UtilizationSampler(delay, saturation, loops);
+        UtilizationSampler sampler = new UtilizationSampler(delay, saturation, loops, shardCount);
         stateLoop.execute(() -> stateLoop.repeatEveryMs(SAMPLE_INTERVAL_MS, sampler::recordSample));
     }
 
@@ -60,7 +67,7 @@ public final class UtilizationSampler {
                 .mapToLong(loop -> loop.getReadStatistics().getSurplusBytes())
                 .sum();
         delay.addExcessCpuNanos(target.computeExcessNanos(
-                elapsedNanos, maxUsedNanos, processUsedNanos, readSurplusBytes > previousSurplusBytes));
+                elapsedNanos, maxUsedNanos, processUsedNanos / shardCount, readSurplusBytes > previousSurplusBytes));
         long previousSparseCount = sparseReadCount;
         sparseReadCount = loops.stream()
                 .mapToLong(loop -> loop.getReadStatistics().getSparseReadCount())

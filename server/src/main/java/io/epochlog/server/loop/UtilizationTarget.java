@@ -14,12 +14,13 @@ final class UtilizationTarget {
     /** Averages the other threads over about a second, since the process's CPU time has a resolution of 10 ms. */
     private static final double SMOOTHING_FACTOR = 0.05;
 
-    private final int coreCount;
+    /** The shard's share of the process's cores. */
+    private final double coreCount;
 
     /** The cores that all threads except the busiest loop use. */
     private double otherUtilization;
 
-    UtilizationTarget(int coreCount) {
+    UtilizationTarget(double coreCount) {
         this.coreCount = coreCount;
     }
 

@@ -1,14 +1,18 @@
 package io.epochlog.server.monitoring;
 
 import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Metrics;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,18 +24,25 @@ final class FamilyScrape {
 
     private record Sample(long value, List<String> labelValues) {}
 
-    private final CompletableFuture<List<Sample>> result = new CompletableFuture<>();
+    private final List<CompletableFuture<List<Sample>>> results = new ArrayList<>();
     private final GaugeFamily family;
-    private volatile long droppedSampleCount;
+    private final long maxSampleCount;
+    private final AtomicLong droppedSampleCount = new AtomicLong();
 
-    /** Starts the collection. Samples after the first {@code maxSampleCount} are dropped. */
-    FamilyScrape(GaugeFamily family, long maxSampleCount, long timeoutMs) {
-        this.family = family;
+    /** Starts to collect the family of each shard. Samples after the first {@code maxSampleCount} are dropped. */
+    FamilyScrape(List<GaugeFamily> families, long maxSampleCount, long timeoutMs) {
+        family = families.getFirst();
+        this.maxSampleCount = maxSampleCount;
+        families.forEach(shardFamily -> results.add(collectSamples(shardFamily, timeoutMs)));
+    }
+
+    private CompletableFuture<List<Sample>> collectSamples(GaugeFamily shardFamily, long timeoutMs) {
+        CompletableFuture<List<Sample>> result = new CompletableFuture<>();
         var _ = result.completeOnTimeout(List.of(), timeoutMs, TimeUnit.MILLISECONDS);
-        family.owner().execute(() -> {
+        shardFamily.owner().execute(() -> {
             List<Sample> samples = new ArrayList<>();
             long[] sampleCount = {0};
-            family.collector().accept(new GaugeFamily.Sink() {
+            shardFamily.collector().accept(new GaugeFamily.Sink() {
                 @Override
                 public void addSample(long value, String... labelValues) {
                     if (++sampleCount[0] <= maxSampleCount) {
@@ -46,9 +57,27 @@ final class FamilyScrape {
                     return full;
                 }
             });
-            droppedSampleCount = sampleCount[0] - samples.size();
+            droppedSampleCount.addAndGet(sampleCount[0] - samples.size());
             result.complete(samples);
         });
+        return result;
+    }
+
+    private List<Sample> mergeShards() {
+        if (results.size() == 1) {
+            return results.getFirst().join();
+        }
+        Map<List<String>, Long> values = new LinkedHashMap<>();
+        results.forEach(result -> result.join()
+                .forEach(sample -> values.merge(
+                        sample.labelValues(),
+                        sample.value(),
+                        (first, second) -> Metrics.mergeGaugeValues(family.name(), first, second))));
+        droppedSampleCount.addAndGet(Math.max(0, values.size() - maxSampleCount));
+        return values.entrySet().stream()
+                .limit(maxSampleCount)
+                .map(entry -> new Sample(entry.getValue(), entry.getKey()))
+                .toList();
     }
 
     /**
@@ -56,7 +85,7 @@ final class FamilyScrape {
      * library validates and sorts each series, which for thousands of offsets delays the clients of a one-core broker.
      */
     void appendSeries(StringBuilder text, String metricName) {
-        List<Sample> samples = result.join();
+        List<Sample> samples = mergeShards();
         if (samples.isEmpty()) {
             return;
         }
@@ -81,7 +110,7 @@ final class FamilyScrape {
     }
 
     long getDroppedSampleCount() {
-        return droppedSampleCount;
+        return droppedSampleCount.get();
     }
 
     private String formatLabels(Sample sample, int[] labelOrder) {

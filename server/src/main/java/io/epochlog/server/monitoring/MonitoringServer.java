@@ -81,7 +81,7 @@ public final class MonitoringServer {
         return switch (uri.getPath()) {
             case "/metrics" -> {
                 Map<String, FamilyScrape> families = metrics.startFamilyScrapes(STATE_QUERY_TIMEOUT_MS);
-                Map<String, Long> gauges = isReady == null ? Map.of() : queryState(metrics::readGauges, Map.of());
+                Map<String, Long> gauges = isReady == null ? Map.of() : queryShards(metrics::readGauges, Map.of());
                 try {
                     yield createResponse(
                             200, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.formatMetrics(gauges, families));
@@ -99,8 +99,14 @@ public final class MonitoringServer {
     }
 
     private <T> T queryState(Supplier<T> query, T valueOnTimeout) {
+        return queryShards(() -> CompletableFuture.completedFuture(query.get()), valueOnTimeout);
+    }
+
+    private <T> T queryShards(Supplier<CompletableFuture<T>> query, T valueOnTimeout) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        stateLoop.execute(() -> result.complete(query.get()));
+        stateLoop.execute(() -> {
+            var _ = query.get().thenAccept(result::complete);
+        });
         return result.completeOnTimeout(valueOnTimeout, STATE_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
     }

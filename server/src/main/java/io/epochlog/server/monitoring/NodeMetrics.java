@@ -3,7 +3,7 @@ package io.epochlog.server.monitoring;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.Release;
-import io.epochlog.runtime.disk.Disk;
+import io.epochlog.server.disk.ShardDirectories;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -16,7 +16,7 @@ public final class NodeMetrics {
 
     private NodeMetrics() {}
 
-    public static void registerMetrics(Metrics metrics, int nodeId, String role, Disk disk) {
+    public static void registerMetrics(Metrics metrics, int nodeId, String role, ShardDirectories directories) {
         metrics.registerGaugeFamily(new GaugeFamily(
                 "node",
                 "Always 1; the labels identify the node.",
@@ -28,8 +28,15 @@ public final class NodeMetrics {
                 "How long this process has run.",
                 () -> ManagementFactory.getRuntimeMXBean().getUptime() / 1_000);
         registerDiskGauge(
-                metrics, "disk_usable_bytes", "Free space of the data directory's file system.", disk::getUsableBytes);
-        registerDiskGauge(metrics, "disk_size_bytes", "Size of the data directory's file system.", disk::getTotalBytes);
+                metrics,
+                "disk_usable_bytes",
+                "Free space of the data directory's file system; of several, the fullest.",
+                () -> directories.findFullestFileStore().getUsableSpace());
+        registerDiskGauge(
+                metrics,
+                "disk_size_bytes",
+                "Size of the file system that disk_usable_bytes describes.",
+                () -> directories.findFullestFileStore().getTotalSpace());
     }
 
     private static void registerDiskGauge(Metrics metrics, String name, String help, DiskQuery query) {

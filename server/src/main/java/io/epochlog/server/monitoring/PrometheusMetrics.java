@@ -16,10 +16,17 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** {@link Metrics} on the Prometheus client. Thread-safe, except that {@link #readGauges} runs on the state thread. */
 public final class PrometheusMetrics implements Metrics {
@@ -28,9 +35,11 @@ public final class PrometheusMetrics implements Metrics {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Map<String, Counter> counters = new ConcurrentHashMap<>();
     private final Map<String, Histogram> histograms = new ConcurrentHashMap<>();
-    private final Map<String, LongSupplier> gauges = new ConcurrentHashMap<>();
+    private final Set<String> gaugeNames = ConcurrentHashMap.newKeySet();
+    private final ShardMetrics firstShard = new ShardMetrics(Runnable::run);
+    private final List<ShardMetrics> furtherShards = new CopyOnWriteArrayList<>();
     private volatile Map<String, Long> gaugeValues = Map.of();
-    private final Map<String, GaugeFamily> families = new ConcurrentHashMap<>();
+
     private final long maxSeriesCount;
 
     private volatile long droppedSeriesCount;
@@ -69,7 +78,18 @@ public final class PrometheusMetrics implements Metrics {
     /** Registering a name again replaces its supplier. */
     @Override
     public void registerGauge(String name, String help, LongSupplier value) {
-        if (gauges.put(name, value) == null) {
+        firstShard.registerGauge(name, help, value);
+    }
+
+    /** Creates the registry of a shard above 0, whose gauges are read on {@code loop}. */
+    public Metrics createShardMetrics(Executor loop) {
+        ShardMetrics shard = new ShardMetrics(loop);
+        furtherShards.add(shard);
+        return shard;
+    }
+
+    private void exportGauge(String name, String help) {
+        if (gaugeNames.add(name)) {
             GaugeWithCallback.builder()
                     .name(PREFIX + name)
                     .help(help)
@@ -85,23 +105,35 @@ public final class PrometheusMetrics implements Metrics {
 
     @Override
     public void registerGaugeFamily(GaugeFamily family) {
-        families.put(family.name(), family);
+        firstShard.registerGaugeFamily(family);
     }
 
     /** Starts to collect each family on its owner thread. */
     Map<String, FamilyScrape> startFamilyScrapes(long timeoutMs) {
         Map<String, FamilyScrape> scrapes = new TreeMap<>();
-        families.forEach((name, family) -> scrapes.put(
-                name,
-                new FamilyScrape(
-                        family, family.labelNames().contains("topic") ? maxSeriesCount : Long.MAX_VALUE, timeoutMs)));
+        Stream.concat(Stream.of(firstShard), furtherShards.stream())
+                .flatMap(shard -> shard.families.values().stream())
+                .collect(Collectors.groupingBy(GaugeFamily::name))
+                .forEach((name, families) -> scrapes.put(
+                        name,
+                        new FamilyScrape(
+                                families,
+                                families.getFirst().labelNames().contains("topic") ? maxSeriesCount : Long.MAX_VALUE,
+                                timeoutMs)));
         return scrapes;
     }
 
-    Map<String, Long> readGauges() {
-        Map<String, Long> values = new HashMap<>();
-        gauges.forEach((name, supplier) -> values.put(name, supplier.getAsLong()));
-        return values;
+    /** Call on the state thread of shard 0. The result completes once every shard has read its gauges. */
+    CompletableFuture<Map<String, Long>> readGauges() {
+        CompletableFuture<Map<String, Long>> result = firstShard.readGauges();
+        for (ShardMetrics shard : furtherShards) {
+            result = result.thenCombine(shard.readGauges(), (merged, values) -> {
+                values.forEach((name, value) ->
+                        merged.merge(name, value, (first, second) -> Metrics.mergeGaugeValues(name, first, second)));
+                return merged;
+            });
+        }
+        return result;
     }
 
     /** Returns the Prometheus text format. Gauges that are absent from {@code currentGaugeValues} are left out. */
@@ -131,5 +163,47 @@ public final class PrometheusMetrics implements Metrics {
         PrometheusTextFormatWriter.create().write(output, registry.scrape());
         output.writeBytes(familyText.toString().getBytes(StandardCharsets.UTF_8));
         return output.toByteArray();
+    }
+
+    /** Shares counters and histograms with the other shards. */
+    private final class ShardMetrics implements Metrics {
+        private final Executor loop;
+        private final Map<String, LongSupplier> gauges = new ConcurrentHashMap<>();
+        private final Map<String, GaugeFamily> families = new ConcurrentHashMap<>();
+
+        ShardMetrics(Executor loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public Counter createCounter(String name, String help) {
+            return PrometheusMetrics.this.createCounter(name, help);
+        }
+
+        @Override
+        public Histogram createHistogram(String name, String help) {
+            return PrometheusMetrics.this.createHistogram(name, help);
+        }
+
+        @Override
+        public void registerGauge(String name, String help, LongSupplier value) {
+            gauges.put(name, value);
+            exportGauge(name, help);
+        }
+
+        @Override
+        public void registerGaugeFamily(GaugeFamily family) {
+            families.put(family.name(), family);
+        }
+
+        CompletableFuture<Map<String, Long>> readGauges() {
+            CompletableFuture<Map<String, Long>> result = new CompletableFuture<>();
+            loop.execute(() -> {
+                Map<String, Long> values = new HashMap<>();
+                gauges.forEach((name, supplier) -> values.put(name, supplier.getAsLong()));
+                result.complete(values);
+            });
+            return result;
+        }
     }
 }

@@ -28,7 +28,7 @@ public final class HostResolver {
 
     private final IoLoop loop;
     private final Function<String, List<InetAddress>> nameService;
-    private final Map<String, InetAddress> lastAddressesByHost = new ConcurrentHashMap<>();
+    private final Map<String, InetAddress> lastAddressesByHost;
     private final Set<String> queuedHosts = ConcurrentHashMap.newKeySet();
     private final ExecutorService prefetchExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("resolver-prefetch").daemon().factory());
@@ -42,8 +42,21 @@ public final class HostResolver {
 
     /** {@code nameService} blocks, and returns no address for an unknown name. */
     HostResolver(IoLoop loop, Function<String, List<InetAddress>> nameService) {
+        this(loop, nameService, new ConcurrentHashMap<>());
+    }
+
+    private HostResolver(
+            IoLoop loop,
+            Function<String, List<InetAddress>> nameService,
+            Map<String, InetAddress> lastAddressesByHost) {
         this.loop = loop;
         this.nameService = nameService;
+        this.lastAddressesByHost = lastAddressesByHost;
+    }
+
+    /** Creates a resolver that shares the known addresses with this one. */
+    HostResolver createForLoop(IoLoop otherLoop) {
+        return new HostResolver(otherLoop, nameService, lastAddressesByHost);
     }
 
     /**

@@ -51,20 +51,22 @@ final class PeerChannel implements PeerConnection {
     /** The memory that undecrypted input may hold until the other side has shown its certificate. */
     private static final int MAX_HANDSHAKE_INPUT_BYTES = 64 * 1024;
 
-    private final IoLoop loop;
     private final ThrottledLog log;
     private final Consumer<Handshake> handshakeHandler;
     private final ProtocolVersions versions;
-    private final Timer handshakeTimer;
+
     /** Each message in every supported version, from the lowest. */
     private final List<List<ByteBuffer>> earlyMessages = new ArrayList<>();
 
     private final Runnable flushTask = this::flushMessages;
+    private IoLoop loop;
     private @Nullable Channel channel;
     private @Nullable PeerListener listener;
     private @Nullable MessageFraming framing;
+    private @Nullable Timer handshakeTimer;
     private int remoteNodeId = -1;
     private int protocolVersion;
+    private boolean moving;
     private boolean established;
     private boolean closed;
     private boolean flushRequested;
@@ -118,6 +120,40 @@ final class PeerChannel implements PeerConnection {
         }
     }
 
+    /**
+     * Passes an accepted connection to {@code target}, where {@code onMoved} runs unless it has closed. Call before the answer to its
+     * handshake, without which the other side sends nothing.
+     */
+    void moveToLoop(IoLoop target, Runnable onMoved) {
+        moving = true;
+        cancelHandshakeTimer();
+        Channel socketChannel = getChannel();
+        var _ = socketChannel.deregister().addListener(_ -> {
+            if (socketChannel.isOpen()) {
+                // Behind the events of the deregistration, which are still queued on this loop.
+                loop.execute(() -> target.execute(() -> resumeOnLoop(target, onMoved)));
+            }
+        });
+    }
+
+    private void resumeOnLoop(IoLoop target, Runnable onMoved) {
+        loop = target;
+        moving = false;
+        TlsContext.setLoop(getChannel(), target);
+        var _ = target.getNettyLoop().register(getChannel()).addListener(result -> {
+            if (result.isSuccess() && !closed) {
+                target.runGuarded(onMoved);
+            }
+        });
+    }
+
+    private void cancelHandshakeTimer() {
+        if (handshakeTimer != null) {
+            handshakeTimer.cancel();
+            handshakeTimer = null;
+        }
+    }
+
     void sendHandshake(Handshake handshake) {
         writeBuffer(handshake.encode());
     }
@@ -126,7 +162,7 @@ final class PeerChannel implements PeerConnection {
         framing = messageFraming;
         protocolVersion = negotiatedVersion;
         established = true;
-        handshakeTimer.cancel();
+        cancelHandshakeTimer();
         earlyMessages.forEach(encodings -> send(encodings.get(negotiatedVersion - versions.min())));
         earlyMessages.clear();
     }
@@ -209,7 +245,7 @@ final class PeerChannel implements PeerConnection {
         boolean wasOpen = !closed;
         closed = true;
         listener = null;
-        handshakeTimer.cancel();
+        cancelHandshakeTimer();
         return wasOpen;
     }
 
@@ -244,11 +280,14 @@ final class PeerChannel implements PeerConnection {
     private int decodeInput(ByteBuf input) {
         int requiredBytes = 0;
         try {
-            if (!established && !closed) {
+            if (!established && !closed && !moving) {
                 Handshake handshake = Handshake.readFrom(input);
                 if (handshake != null) {
                     handshakeHandler.accept(handshake);
                 }
+            }
+            if (moving && input.isReadable()) {
+                throw new MalformedDataException("a message precedes the answer to the handshake");
             }
             requiredBytes = deliverMessages(input);
         } catch (MalformedDataException failure) {

@@ -23,12 +23,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link PeerNetwork} over TCP. All of its sockets belong to the state thread, so a message needs no hand-off. */
+/** The {@link PeerNetwork} over TCP. All of its sockets belong to the state thread of one shard, so a message needs no hand-off.
+ * Shard 0 accepts all connections, and passes each on to the shard that its handshake names. */
 public final class TcpPeerNetwork implements PeerNetwork {
     private static final int MAX_PENDING_CONNECTIONS = 2_048;
 
@@ -44,6 +46,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
     private final Map<Integer, Function<PeerConnection, PeerListener>> acceptorsByServiceIndex = new HashMap<>();
     private final ThrottledLog log = new ThrottledLog(TcpPeerNetwork.class);
     private final HostResolver resolver;
+    private final int shardIndex;
+    private final Map<Integer, TcpPeerNetwork> furtherShards = new ConcurrentHashMap<>();
 
     private int maxPendingCount = MAX_PENDING_CONNECTIONS;
     private int acceptedCount;
@@ -65,6 +69,25 @@ public final class TcpPeerNetwork implements PeerNetwork {
         this.maxAcceptedCount = maxAcceptedCount;
         this.tls = tls;
         resolver = new HostResolver(loop);
+        shardIndex = 0;
+    }
+
+    private TcpPeerNetwork(TcpPeerNetwork first, int shardIndex, IoLoop loop) {
+        localNodeId = first.localNodeId;
+        versions = first.versions;
+        connectTimeoutMs = first.connectTimeoutMs;
+        maxAcceptedCount = 0;
+        tls = first.tls;
+        resolver = first.resolver.createForLoop(loop);
+        this.shardIndex = shardIndex;
+        this.loop = loop;
+    }
+
+    /** Creates the network of a shard above 0, which shares this one's port. Any thread may call this. */
+    public PeerNetwork createShardNetwork(int index, IoLoop shardLoop) {
+        TcpPeerNetwork network = new TcpPeerNetwork(this, index, shardLoop);
+        furtherShards.put(index, network);
+        return network;
     }
 
     /**
@@ -88,7 +111,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
     @Override
     public void listen(PeerService service, Function<PeerConnection, PeerListener> acceptor) {
-        acceptorsByServiceIndex.put(Handshake.getServiceIndex(service, 0), acceptor);
+        acceptorsByServiceIndex.put(Handshake.getServiceIndex(service, shardIndex), acceptor);
     }
 
     @Override
@@ -103,8 +126,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
     @Override
     public PeerConnection connectToShard(
-            int nodeId, int shardIndex, Endpoint endpoint, PeerService service, PeerListener listener) {
-        Handshake offer = Handshake.createOffer(versions, service, localNodeId, nodeId, shardIndex);
+            int nodeId, int targetShardIndex, Endpoint endpoint, PeerService service, PeerListener listener) {
+        Handshake offer = Handshake.createOffer(versions, service, localNodeId, nodeId, targetShardIndex);
         PeerChannel connection = new PeerChannel(
                 loop, log, versions, connectTimeoutMs, (peer, answer) -> handleAnswer(peer, offer, answer));
         connection.setRemoteNodeId(nodeId);
@@ -173,10 +196,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
         PeerChannel connection = new PeerChannel(loop, log, versions, connectTimeoutMs, this::handleOffer);
         acceptedCount++;
         pendingConnections.add(connection);
-        var _ = channel.closeFuture().addListener(_ -> {
-            acceptedCount--;
-            pendingConnections.remove(connection);
-        });
+        var _ = channel.closeFuture()
+                .addListener(_ -> loop.execute(() -> {
+                    acceptedCount--;
+                    pendingConnections.remove(connection);
+                }));
         connection.attachChannel(channel, tls == null ? null : tls.acceptor());
         channel.pipeline().addFirst(new ExitReportDecoder(report -> {
             connection.abort(CloseReason.CLOSED);
@@ -200,12 +224,21 @@ public final class TcpPeerNetwork implements PeerNetwork {
         verifySender(connection, offer);
         pendingConnections.remove(connection);
         Handshake answer = offer.negotiateAnswer(versions, localNodeId);
-        Function<PeerConnection, PeerListener> acceptor = acceptorsByServiceIndex.get(offer.serviceIndex());
+        TcpPeerNetwork target = furtherShards.get(offer.getShardIndex());
+        if (target == null) {
+            acceptConnection(connection, answer);
+        } else {
+            connection.moveToLoop(target.loop, () -> target.acceptConnection(connection, answer));
+        }
+    }
+
+    private void acceptConnection(PeerChannel connection, Handshake answer) {
+        Function<PeerConnection, PeerListener> acceptor = acceptorsByServiceIndex.get(answer.serviceIndex());
         if (acceptor == null) {
             connection.close();
             return;
         }
-        connection.setRemoteNodeId(offer.senderId());
+        connection.setRemoteNodeId(answer.receiverId());
         connection.sendHandshake(answer);
         establishConnection(connection, answer);
         connection.setListener(acceptor.apply(connection));

@@ -28,6 +28,8 @@ public final class TlsContext {
 
     private static final AttributeKey<List<X509Certificate>> AUTHORITIES = AttributeKey.valueOf("authorities");
 
+    private static final AttributeKey<IoLoop> LOOP = AttributeKey.valueOf("loop");
+
     private volatile Credentials credentials;
 
     private record Credentials(SslContext context, List<X509Certificate> authorities) {}
@@ -75,8 +77,10 @@ public final class TlsContext {
      * low-priority tasks of {@code loop}, so that many at once do not lengthen its iterations.
      */
     public void addHandler(Channel channel, IoLoop loop) {
+        setLoop(channel, loop);
         Credentials current = credentials;
-        SslHandler handler = current.context().newHandler(channel.alloc(), loop::executeAtLowPriority);
+        SslHandler handler = current.context()
+                .newHandler(channel.alloc(), task -> channel.attr(LOOP).get().executeAtLowPriority(task));
         handler.setHandshakeTimeoutMillis(0);
         handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MS);
         channel.attr(AUTHORITIES).set(current.authorities());
@@ -117,5 +121,10 @@ public final class TlsContext {
         TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         factory.init(store);
         return (X509TrustManager) factory.getTrustManagers()[0];
+    }
+
+    /** Names the loop that runs the tasks of the TLS handler of {@code channel}. Call when the channel moves. */
+    public static void setLoop(Channel channel, IoLoop loop) {
+        channel.attr(LOOP).set(loop);
     }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class Watchdog {
     /** Reached only if the process stops reading. Further lines are then dropped. */
     private static final int MAX_QUEUED_LINES = 100_000;
 
+    private static final long MAX_LOOP_STALL_MS = 500;
     private static final long MIN_RESTART_DELAY_MS = 1_000;
     private static final long MAX_RESTART_DELAY_MS = 60_000;
 
@@ -57,13 +59,18 @@ public final class Watchdog {
     }
 
     /** Starts the process in the background, and again whenever it ends. A failure is logged, and the broker runs without it. */
-    public void startProcess(EventLoop stateLoop, List<Integer> kafkaPorts, Metrics metrics) {
+    public void startProcess(
+            EventLoop stateLoop, LongSupplier otherLoopStallMs, List<Integer> kafkaPorts, Metrics metrics) {
         metrics.registerGauge(
                 "watchdog_active",
                 "1 while the watchdog can disconnect the clients of a frozen broker.",
                 () -> active ? 1 : 0);
-        stateLoop.execute(() -> stateLoop.repeatEveryMs(
-                WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> lines.offer(WatchdogProcess.HEARTBEAT)));
+        stateLoop.execute(() -> stateLoop.repeatEveryMs(WatchdogProcess.HEARTBEAT_INTERVAL_MS, () -> {
+            // Most clients depend on every shard, so one frozen shard counts as a frozen broker.
+            if (otherLoopStallMs.getAsLong() < MAX_LOOP_STALL_MS) {
+                lines.offer(WatchdogProcess.HEARTBEAT);
+            }
+        }));
         startAttempt(stateLoop, kafkaPorts, MIN_RESTART_DELAY_MS);
     }
 

@@ -119,8 +119,9 @@ class NodeConfigTest {
             =data             | =${DATA_DIRECTORY}            | variables and ~ are not expanded
             =data             | =~/data                       | variables and ~ are not expanded
             =data             | ="/var/data"                  | must not be quoted
-            =data             | =/a,/b                        | not a list
-            =data             | =/a:/b                        | not a list
+            =data             | =/a,/a/b                      | a directory inside it
+            =data             | =/a,                          | several with commas between them
+            =data             | =/a:/b                        | several with commas between them
             node.id=1         | node.id=7                     | must not be listed in controllers
             broker            | controller                    | must be listed in controllers
             7@127.0.0.1:23900 | 127.0.0.1:23900               | expected id@host:port

@@ -5,6 +5,7 @@ import static io.epochlog.server.LoopFixture.runOnLoop;
 import static io.epochlog.server.LoopFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.codec.Codec;
@@ -14,6 +15,7 @@ import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.server.LoopFixture;
@@ -90,6 +92,48 @@ class TcpPeerNetworkTest {
     private PeerConnection connect(TcpPeerNetwork network, int nodeId, int targetPort, PeerService service) {
         return callOnLoop(
                 loop, () -> network.connect(nodeId, new Endpoint("localhost", targetPort), service, initiatorEvents));
+    }
+
+    @Test
+    void connectionMovesToTheLoopOfTheNamedShard() throws InterruptedException {
+        assumeTrue(loop.getTransport() != Transport.IO_URING, "a broker refuses this transport with several shards");
+        IoLoop shardLoop = fixture.startLoop(loop.getTransport());
+        PeerNetwork shard = acceptor.createShardNetwork(3, shardLoop);
+        runOnLoop(
+                shardLoop,
+                () -> shard.listen(PeerService.RAFT, connection -> new PeerListener() {
+                    @Override
+                    public void handleMessage(ByteBuffer message) {
+                        connection.send(shardLoop.getNettyLoop().inEventLoop() ? message : ByteBuffer.allocate(0));
+                    }
+
+                    @Override
+                    public void handleClose(CloseReason reason) {
+                        acceptorEvents.handleClose(reason);
+                    }
+                }));
+        // More than the limit of 16 connections, so each close must reach the count on the first loop.
+        for (int round = 0; round < 100; round++) {
+            ByteBuffer message = ByteBuffer.allocate(100_000).putInt(0, round);
+            PeerConnection connection = callOnLoop(loop, () -> {
+                PeerConnection pending = initiator.connectToShard(
+                        ACCEPTOR_ID, 3, new Endpoint("127.0.0.1", port), PeerService.RAFT, initiatorEvents);
+                pending.sendMessage(CODEC, message);
+                return pending;
+            });
+            assertThat(takeNext(initiatorEvents.events)).isEqualTo(CODEC.encode(message));
+            runOnLoop(loop, connection::close);
+            assertThat(takeNext(acceptorEvents.events)).isEqualTo(CloseReason.CLOSED);
+        }
+    }
+
+    @Test
+    void connectionToAnOfflineShardIsClosed() throws InterruptedException {
+        var _ = callOnLoop(
+                loop,
+                () -> initiator.connectToShard(
+                        ACCEPTOR_ID, 1, new Endpoint("127.0.0.1", port), PeerService.RAFT, initiatorEvents));
+        assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.CLOSED);
     }
 
     @Test

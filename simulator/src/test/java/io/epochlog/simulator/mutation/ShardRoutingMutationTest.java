@@ -6,8 +6,6 @@ import io.epochlog.testkit.mutation.MutantLoader;
 import io.epochlog.testkit.mutation.Patch;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -64,14 +62,11 @@ final class ShardRoutingMutationTest {
     @ParameterizedTest
     @EnumSource(RoutingMutation.class)
     void scenarioDetectsMutation(RoutingMutation mutation) throws ReflectiveOperationException {
-        MUTANTS.enableMutation(mutation.name());
-        Constructor<?> constructor = MUTANTS.loadClass("io.epochlog.simulator.scenario.ShardRoutingTest")
-                .getDeclaredConstructor();
-        constructor.setAccessible(true);
-        Object test = constructor.newInstance();
-        Method method = test.getClass().getDeclaredMethod(mutation.methodName);
-        method.setAccessible(true);
-
-        assertThatThrownBy(() -> method.invoke(test)).hasCauseInstanceOf(AssertionError.class);
+        assertThatThrownBy(ScenarioMethods.prepareMethod(
+                        MUTANTS,
+                        mutation.name(),
+                        "io.epochlog.simulator.scenario.ShardRoutingTest",
+                        mutation.methodName))
+                .hasCauseInstanceOf(AssertionError.class);
     }
 }

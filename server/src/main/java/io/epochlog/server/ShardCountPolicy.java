@@ -1,0 +1,39 @@
+package io.epochlog.server;
+
+import io.epochlog.controller.client.StoredFeatureVersion;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.server.config.Catalog;
+import io.epochlog.server.config.NodeConfig;
+import io.epochlog.server.disk.ShardDirectories;
+import io.epochlog.storage.file.DataDirectory;
+import io.epochlog.storage.file.IdentityFiles;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns {@code shard.count} into the number of shards that a broker starts with. */
+record ShardCountPolicy(NodeConfig config, Disk firstDisk) implements ShardDirectories.CountPolicy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardCountPolicy.class);
+
+    @Override
+    public int selectCount(int existingCount) throws IOException {
+        int shardCount = config.getValue(Catalog.SHARD_COUNT)
+                .map(Long::intValue)
+                .orElse(Math.max(existingCount, config.getDataDirectories().size()));
+        if (shardCount > 1 && existingCount == 1 && mayRollBack()) {
+            LOGGER.warn(
+                    "Starting with one shard instead of shardCount={}, which takes effect at the first start after 'cluster finalize-upgrade'",
+                    shardCount);
+            return 1;
+        }
+        return shardCount;
+    }
+
+    /** An earlier release refuses a directory with shards. */
+    private boolean mayRollBack() throws IOException {
+        return firstDisk.exists(DataDirectory.IDENTITY)
+                && IdentityFiles.readIdentity(firstDisk).clusterId() != null
+                && StoredFeatureVersion.readVersion(firstDisk) < FeatureVersion.V4;
+    }
+}
