@@ -31,7 +31,7 @@ public final class Campaign {
             "controller_forced_elections_total",
             "controller_disk_losses_total",
             "controller_rejected_proposals_total",
-            "controller_reassignments_total",
+            "controller_reassignments_total", "controller_shard_moves_total",
             "reassignment_sent_bytes_total",
             "controller_broker_stops_total",
             "controller_broker_demotions_total",

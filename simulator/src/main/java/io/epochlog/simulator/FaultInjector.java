@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Draws faults and repairs them after a random time. It stays inside the fault model of docs/guarantees.md: among the
- * brokers, and among the controllers, one disk at a time loses synced data. The exceptions are {@link #emptyTwoDisks} and
+ * brokers, and among the controllers, one node at a time loses synced data. The exceptions are {@link #emptyTwoDisks} and
  * {@link UndetectedRollbacks}.
  */
 final class FaultInjector {
@@ -43,9 +43,10 @@ final class FaultInjector {
     private final RestoreOperator restoreOperator;
     private final OfflinePartitionOperator offlinePartitionOperator;
     private final ReplicaDamage replicaDamage;
-    private final List<FaultKind> kinds;
+    private final StoreFaults storeFaults;
+ private final List<FaultKind> kinds;
     private final int meanGapMs;
-    private final Map<Integer, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
+    private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
     private final int faultyControllerId;
     private int initialSequenceMs;
     private int faultyBrokerId;
@@ -67,6 +68,7 @@ final class FaultInjector {
         this.topic = topic;
         this.kinds = kinds;
         replicaDamage = new ReplicaDamage(cluster, kinds);
+ storeFaults = new StoreFaults(cluster);
         simulation = cluster.getSimulation();
         network = simulation.getNetwork();
         random = simulation.getRandom();
@@ -100,6 +102,10 @@ final class FaultInjector {
         } else {
             scheduleNextFault();
         }
+        // As one of all kinds, a move between shards would seldom be drawn.
+        if (cluster.hasShards() && random.nextBoolean()) {
+            scheduleFault(initialSequenceMs, this::scheduleNextMove);
+        }
     }
 
     /** Returns the time that a first sequence runs alone, before the random faults begin. */
@@ -118,8 +124,11 @@ final class FaultInjector {
         resetDelay();
         for (int nodeId : cluster.listNodeIds()) {
             SimulatedNode node = simulation.getNode(nodeId);
-            node.getDisk().clearFaults();
-            node.getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES);
+            for (SimulatedDisk disk : node.listDisks()) {
+                disk.clearFaults();
+                disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES);
+            }
+            storeFaults.repairDisks(node);
             node.resume();
             cluster.startNode(nodeId);
         }
@@ -144,6 +153,13 @@ final class FaultInjector {
         });
     }
 
+    private void scheduleNextMove() {
+        scheduleFault(drawDurationMs(), () -> {
+            storeFaults.moveReplicas(pickPartitionId());
+            scheduleNextMove();
+        });
+    }
+
     private void injectFault(FaultKind kind) {
         int nodeId = pickVictimId(kind);
         int peerId = pickElement(
@@ -163,10 +179,12 @@ final class FaultInjector {
                 pickElement(List.of(cluster.listNodeIds(), cluster.getBrokerIds(), cluster.getControllerIds()))
                         .forEach(id -> simulation.getNode(id).kill());
             case UNDETECTED_ROLLBACKS -> node.reboot();
-            case CRASH_AT_FILE_OPERATION -> node.getDisk().crashAfterOperations(random.nextInt(30));
+            case CRASH_AT_FILE_OPERATION -> storeFaults.pickDisk(node).crashAfterOperations(random.nextInt(30));
             case PAUSE -> {
-                node.pause();
-                repairLater(node::resume);
+                if (node.getShardCount() == 1 || !storeFaults.tryStallShard(node, drawDurationMs())) {
+                    node.pause();
+                    repairLater(node::resume);
+                }
             }
             case SLOW_DISK -> node.stallLoops(pickElement(NodeSettings.DISK_THREAD_PREFIXES), drawDurationMs());
             case CPU_SATURATION -> {
@@ -176,10 +194,16 @@ final class FaultInjector {
                     simulation.scheduleMs(drawDurationMs(), () -> broker.setCpuUtilization(0));
                 }
             }
-            case FAILED_FSYNC -> node.getDisk().failNextSync();
+            case FAILED_FSYNC -> {
+                if (storeFaults.failSync(node)) {
+                    scheduleFault(drawDurationMs() + drawDurationMs(), () -> storeFaults.repairDisks(node));
+                }
+            }
             case FULL_DISK -> {
-                node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + random.nextInt(100_000));
-                repairLater(() -> node.getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+                for (SimulatedDisk disk : storeFaults.pickDisks(node)) {
+                    disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(100_000));
+                    repairLater(() -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+                }
             }
             case ONE_WAY_PARTITION -> blockLinks(nodeId, List.of(peerId), false);
             case ISOLATION ->
@@ -203,21 +227,21 @@ final class FaultInjector {
             case RETENTION_CHANGE -> changeRetention();
             case DELETED_FILE -> {
                 latentDamage = true;
-                new FileFaults(cluster, node).deleteRandomPath();
+                new FileFaults(cluster, node, storeFaults.pickDisk(node)).deleteRandomPath();
             }
             case UNREADABLE_FILE -> {
                 latentDamage = true;
-                new FileFaults(cluster, node).makeRandomFileUnreadable();
+                new FileFaults(cluster, node, storeFaults.pickDisk(node)).makeRandomFileUnreadable();
             }
-            case LOST_MANIFEST -> new FileFaults(cluster, node).deleteManifest();
+            case LOST_MANIFEST -> new FileFaults(cluster, node, storeFaults.pickDisk(node)).deleteManifest();
             case EMPTIED_DISK -> {
                 node.losePower();
-                node.getDisk().wipe();
+ storeFaults.pickDisks(node).forEach(SimulatedDisk::wipe);
             }
-            case ROLLED_BACK_DISK -> rollBackDisk(node);
+            case ROLLED_BACK_DISK -> storeFaults.pickDisks(node).forEach(disk -> rollBackDisk(node, disk));
             case BIT_FLIP -> {
                 latentDamage = true;
-                cluster.flipBit(nodeId);
+                cluster.flipBit(storeFaults.pickDisk(node));
             }
             case DAMAGE_ON_ALL_BROKERS -> replicaDamage.damageAllBrokers();
             case TRANSIENT_READ_ERROR -> replicaDamage.failNextReads(nodeId);
@@ -253,9 +277,10 @@ final class FaultInjector {
     }
 
     private void restartNode(int nodeId) {
-        cluster.startNode(nodeId);
+ storeFaults.changeDisks(simulation.getNode(nodeId));
+ cluster.startNode(nodeId);
         if (kinds.contains(FaultKind.CRASH_AT_FILE_OPERATION) && random.nextInt(4) == 0) {
-            simulation.getNode(nodeId).getDisk().crashAfterOperations(random.nextInt(30));
+            storeFaults.pickDisk(simulation.getNode(nodeId)).crashAfterOperations(random.nextInt(30));
         }
     }
 
@@ -376,7 +401,7 @@ final class FaultInjector {
         cluster.getBrokerIds().forEach(brokerId -> simulation.getNode(brokerId).losePower());
         for (int brokerId : cluster.getBrokerIds()) {
             if (brokerId == faultyBrokerId || brokerId == secondBrokerId) {
-                simulation.getNode(brokerId).getDisk().wipe();
+                storeFaults.pickAllOrFurtherDisks(simulation.getNode(brokerId)).forEach(SimulatedDisk::wipe);
                 cluster.startNode(brokerId);
             } else {
                 cluster.listNodeIds().forEach(peerId -> network.partition(brokerId, peerId));
@@ -385,36 +410,36 @@ final class FaultInjector {
         scheduleFault(SURVIVOR_ISOLATION_MS, network::unblockAllLinks);
     }
 
-    private void rollBackDisk(SimulatedNode node) {
-        SimulatedDisk.Snapshot snapshot = diskSnapshots.get(node.getNodeId());
+    private void rollBackDisk(SimulatedNode node, SimulatedDisk disk) {
+        SimulatedDisk.Snapshot snapshot = diskSnapshots.get(disk);
         if (snapshot == null || random.nextInt(3) == 0) {
-            diskSnapshots.put(node.getNodeId(), node.getDisk().captureSnapshot());
+            diskSnapshots.put(disk, disk.captureSnapshot());
             if (random.nextBoolean()) {
-                new FileFaults(cluster, node).copyRunningDirectory(backup -> {
-                    diskSnapshots.put(node.getNodeId(), backup);
+                new FileFaults(cluster, node, disk).copyRunningDirectory(backup -> {
+                    diskSnapshots.put(disk, backup);
                     if (active && node.getNodeId() == faultyBrokerId && random.nextBoolean()) {
-                        restoreDisk(node, backup);
+                        restoreDisk(node, disk, backup);
                     }
                 });
             }
         } else {
-            restoreDisk(node, snapshot);
+            restoreDisk(node, disk, snapshot);
         }
     }
 
-    private void restoreDisk(SimulatedNode node, SimulatedDisk.Snapshot snapshot) {
-        cluster.getTimeline().recordEvent(null, "restoring the disk of node=" + node.getNodeId());
+    private void restoreDisk(SimulatedNode node, SimulatedDisk disk, SimulatedDisk.Snapshot snapshot) {
+        cluster.getTimeline().recordEvent(null, "restoring disk=" + node.listDisks().indexOf(disk) + " of node=" + node.getNodeId());
         this.<Runnable>pickElement(List.of(node::losePower, node::kill, node::moveToOtherHost))
                 .run();
-        node.getDisk().restoreSnapshot(snapshot);
+        disk.restoreSnapshot(snapshot);
     }
 
     private void reassignPartition() {
         List<Integer> brokerIds = new ArrayList<>(cluster.getBrokerIds());
         Collections.shuffle(brokerIds, random);
         PartitionId partitionId = pickPartitionId();
-        ControllerRequest request = random.nextInt(4) == 0
-                ? new ControllerRequest.CancelReassignment(partitionId)
+        
+ ControllerRequest request = random.nextInt(4) == 0 ? new ControllerRequest.CancelReassignment(partitionId)
                 : new ControllerRequest.Reassign(partitionId, List.copyOf(brokerIds.subList(0, 3)));
         cluster.sendRequest(
                 pickElement(brokerIds),

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 
-/** The faults that hit whole files of one node. */
-record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
+/** The faults that hit whole files on one disk of a node. */
+record FileFaults(SimulatedCluster cluster, SimulatedNode node, SimulatedDisk disk) {
     private static final int COPY_STEP_COUNT = 3;
     private static final int MAX_COPY_STEP_MS = 600;
 
@@ -22,7 +22,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
         if (cluster.findBroker(node.getNodeId()) == null) {
             return;
         }
-        SimulatedDisk disk = node.getDisk();
+        
         List<String> paths = new ArrayList<>(List.of("logs", "manifest.1"));
         disk.listFiles("wal/").stream().filter(path -> path.endsWith(".wal")).forEach(paths::add);
         disk.listDirectory("logs").stream().limit(1).forEach(name -> paths.add("logs/" + name));
@@ -35,7 +35,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
                 ? List.of("raft/log", "raft/snapshot")
                 : List.of("identity", "manifest.0");
         node.kill();
-        node.getDisk().getReadFaults().addUnreadableRange(pickPath("EIO on", paths), 0, Integer.MAX_VALUE);
+        disk.getReadFaults().addUnreadableRange(pickPath("EIO on", paths), 0, Integer.MAX_VALUE);
     }
 
     /**
@@ -52,7 +52,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
         Map<String, Integer> stepsByName = new HashMap<>();
         ToIntFunction<String> stepByPath = path -> stepsByName.computeIfAbsent(
                 groupsByDirectory ? path.split("/", -1)[0] : path, _ -> random.nextInt(COPY_STEP_COUNT));
-        scheduleCopyStep(broker, node.getDisk().captureSnapshot(), 1, stepByPath, callback);
+        scheduleCopyStep(broker, disk.captureSnapshot(), 1, stepByPath, callback);
     }
 
     private void scheduleCopyStep(
@@ -71,7 +71,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
                 scheduleCopyStep(
                         broker,
                         backup.replaceFiles(
-                                node.getDisk().captureSnapshot(), path -> stepByPath.applyAsInt(path) == step),
+                                disk.captureSnapshot(), path -> stepByPath.applyAsInt(path) == step),
                         step + 1,
                         stepByPath,
                         callback);
@@ -82,12 +82,12 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node) {
     /** Restarts a broker without either copy of its manifest. */
     void deleteManifest() {
         node.kill();
-        node.getDisk().listFiles("manifest.").forEach(node.getDisk()::deleteTree);
+        disk.listFiles("manifest.").forEach(disk::deleteTree);
     }
 
     private String pickPath(String action, List<String> paths) {
         String path = paths.get(cluster.getSimulation().getRandom().nextInt(paths.size()));
-        cluster.getTimeline().recordEvent(null, action + " path=" + path + " of node=" + node.getNodeId());
+        cluster.getTimeline().recordEvent(null, action + " path=" + path + " on disk=" + node.listDisks().indexOf(disk) + " of node=" + node.getNodeId());
         return path;
     }
 }

@@ -92,8 +92,7 @@ final class PartialFailureCheck {
                 .limit(1)
                 .toList();
         for (int addedId : addedIds) {
-            SimulatedDisk disk = simulation.getNode(addedId).getDisk();
-            disk.setCapacityBytes(disk.getUsedBytes() + 200_000);
+            simulation.getNode(addedId).listDisks().forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + 200_000));
             checkClientProgress(500);
             cluster.sendRequest(
                     replicas.getFirst(),
@@ -109,7 +108,7 @@ final class PartialFailureCheck {
                     || addedIds.stream().anyMatch(id -> getState(partitionId).findIsrMember(id) != null);
         });
         for (int addedId : addedIds) {
-            simulation.getNode(addedId).getDisk().setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES);
+            simulation.getNode(addedId).listDisks().forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
             cluster.startNode(addedId);
         }
         checkClientProgress(0);

@@ -61,7 +61,7 @@ final class ReplicaDamage {
         long previousOffset = -1;
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             SimulatedDisk disk =
-                    cluster.getSimulation().getNode(broker.getBrokerId()).getDisk();
+                    new StoreFaults(cluster).pickDisk(cluster.getSimulation().getNode(broker.getBrokerId()));
             List<StoredBatch> batches = listIntactBatches(broker, disk);
             if (batches.isEmpty()) {
                 continue;
@@ -95,7 +95,7 @@ final class ReplicaDamage {
     void failNextReads(int nodeId) {
         if (cluster.findBroker(nodeId) != null) {
             ReadFaults faults =
-                    cluster.getSimulation().getNode(nodeId).getDisk().getReadFaults();
+                    new StoreFaults(cluster).pickDisk(cluster.getSimulation().getNode(nodeId)).getReadFaults();
             faults.failNextReads(random.nextInt(3));
             faults.failNextOpens(random.nextInt(10));
         }

@@ -181,7 +181,7 @@ final class RestoreOperator {
         attempt = cluster.startRecovery(
                 recoveringId,
                 isConfirmationOverdue()
-                                && simulation.getNode(brokerId).getDisk().hasLostSyncedData()
+                                && cluster.hasLostSyncedData(brokerId)
                         ? Set.of(brokerId)
                         : Set.of(),
                 QUERY_TIMEOUT_MS);
@@ -221,7 +221,7 @@ final class RestoreOperator {
         return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs
                 && cluster.getCount("controller_forced_elections_total") > 0
                 && cluster.getBrokerIds().stream()
-                        .anyMatch(id -> simulation.getNode(id).getDisk().hasLostSyncedData());
+                        .anyMatch(cluster::hasLostSyncedData);
     }
 
     private void checkUsers(MetadataImage image) {

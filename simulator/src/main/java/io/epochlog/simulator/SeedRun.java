@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeedRun {
     private static final long RECOVERY_TIMEOUT_MS = 30_000;
     static final long P5_LIMIT_MS = 5_000;
-    private static final int MAX_SHARD_COUNT = 1;
+    
     private static final long SHARD_SEED_SALT = 0x5348415244L;
 
     private final Simulation simulation;
@@ -80,7 +80,7 @@ public final class SeedRun {
         RandomGenerator shardRandom = new SplittableRandom(seed ^ SHARD_SEED_SALT);
         if (shardRandom.nextBoolean()) {
             cluster.getBrokerIds()
-                    .forEach(brokerId -> cluster.addShards(brokerId, shardRandom.nextInt(1, MAX_SHARD_COUNT + 1)));
+                    .forEach(brokerId -> cluster.addShards(brokerId, shardRandom.nextInt(1, StoreFaults.MAX_SHARD_COUNT + 1)));
         }
     }
 
@@ -99,7 +99,7 @@ public final class SeedRun {
     public static SeedProfile drawProfile(long seed) {
         SeedRun run = new SeedRun(seed);
         return new SeedProfile(
-                run.kinds, run.variant.initialFeatureVersion(), run.withTransactions, run.tiering != null);
+                run.kinds, run.variant.initialFeatureVersion(), run.withTransactions, run.tiering != null, run.cluster.hasShards());
     }
 
     private void runPhases() {
@@ -117,7 +117,7 @@ public final class SeedRun {
         cluster.getTimeline()
                 .recordEvent(
                         null,
-                        "faults=" + kinds + " topic=" + topic.config() + " " + variant + " controllers=" + layout);
+                        "faults=" + kinds + " topic=" + topic.config() + " " + variant + " controllers=" + layout + " shards=" + cluster.getBrokerIds().stream().map(brokerId -> simulation.getNode(brokerId).getShardCount()).toList());
         if (withTransactions) {
             actors.addAll(TransactionWorkload.startActors(cluster, topic, checker));
         }
@@ -175,10 +175,10 @@ public final class SeedRun {
 
     private void checkQuarantines(Topic topic) {
         List<SimulatedDisk> disks = cluster.getBrokerIds().stream()
-                .map(brokerId -> simulation.getNode(brokerId).getDisk())
+                .flatMap(brokerId -> simulation.getNode(brokerId).listDisks().stream())
                 .toList();
-        // A committed record was on two disks, so one of them may have lost synced data.
-        if (disks.stream().filter(SimulatedDisk::hasLostSyncedData).count() <= 1) {
+        // A committed record was on two brokers, so one of them may have lost synced data.
+        if (cluster.getBrokerIds().stream().filter(cluster::hasLostSyncedData).count() <= 1) {
             for (int index = 0; index < topic.partitions().size(); index++) {
                 checker.getCommittedLog(new PartitionId(topic.id(), index))
                         .getRemovedRecords()
@@ -346,6 +346,7 @@ public final class SeedRun {
         }
         counts.put(variant.getCounterName(cluster.getImage().getFeatureVersion()), 1L);
         counts.put("runs_with_controllers_" + layout.name().toLowerCase(Locale.ROOT), 1L);
-        return counts;
+        counts.put(cluster.hasShards() ? "runs_with_shards" : "runs_without_shards", 1L);
+ return counts;
     }
 }

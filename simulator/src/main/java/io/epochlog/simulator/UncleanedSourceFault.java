@@ -36,13 +36,13 @@ final class UncleanedSourceFault {
         int leaderId = Objects.requireNonNull(leaderIdentity).brokerId();
         List<SimulatedDisk> followerDisks = cluster.getBrokerIds().stream()
                 .filter(brokerId -> brokerId != leaderId)
-                .map(brokerId -> simulation.getNode(brokerId).getDisk())
+                .flatMap(brokerId -> simulation.getNode(brokerId).listDisks().stream())
                 .toList();
         cluster.getTimeline().recordEvent(null, "filling all disks but that of broker=" + leaderId);
         followerDisks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + FREE_BYTES));
         simulation.runForMs(PASS_DURATION_MS);
         cluster.getTimeline().recordEvent(partitionId, "damaging the segments of broker=" + leaderId);
-        SimulatedDisk leaderDisk = simulation.getNode(leaderId).getDisk();
+        SimulatedDisk leaderDisk = cluster.getDisk(leaderId, partitionId);
         leaderDisk.listFiles(DataDirectory.getPartitionDirectory(partitionId) + "/").stream()
                 .filter(path -> path.endsWith(".segment"))
                 .forEach(path -> damageEveryBatch(leaderDisk, path));

@@ -1,5 +1,6 @@
 package io.epochlog.simulator;
 
+import java.util.LinkedHashMap;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
@@ -27,7 +28,8 @@ final class UndetectedRollbacks {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final List<Integer> staleBrokerIds;
-    private final Map<Integer, SimulatedDisk.Snapshot> snapshots = new TreeMap<>();
+    private final Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = new LinkedHashMap<>();
+ private final Map<Integer, List<Integer>> diskIndexesByNodeId = new TreeMap<>();
 
     UndetectedRollbacks(SimulatedCluster cluster, RestoreOperator restoreOperator, int faultyBrokerId) {
         this.cluster = cluster;
@@ -40,18 +42,19 @@ final class UndetectedRollbacks {
     }
 
     void start() {
-        captureSnapshot(staleBrokerIds.getFirst());
         boolean restoresControllers = cluster.getImage().getFeatureVersion() >= FeatureVersion.V4
                 && restoreOperator.isRecoveryPossible()
                 && random.nextInt(3) > 0;
         if (restoresControllers) {
-            // The lost metadata removes this broker from the ISRs.
+            captureSnapshot(staleBrokerIds.getFirst());
+ // The lost metadata removes this broker from the ISRs.
             cluster.getControllerIds().forEach(this::captureSnapshot);
             simulation.getNode(staleBrokerIds.getLast()).kill();
             simulation.scheduleMs(20, () -> isolateBroker(staleBrokerIds.getLast(), cluster.listNodeIds()));
             simulation.scheduleMs(LOST_INTERVAL_MS - 1, restoreOperator::recordRestore);
         } else {
-            captureSnapshot(staleBrokerIds.getLast());
+            // Shard 0 can keep its records and its proof, which say nothing about the other stores.
+            staleBrokerIds.forEach(brokerId -> captureSnapshot(brokerId, new StoreFaults(cluster).pickAllOrFurtherDisks(simulation.getNode(brokerId))));
             staleBrokerIds.forEach(brokerId -> isolateBroker(brokerId, cluster.getControllerIds()));
         }
         simulation.scheduleMs(LOST_INTERVAL_MS, this::restoreSnapshots);
@@ -61,17 +64,22 @@ final class UndetectedRollbacks {
     }
 
     private void captureSnapshot(int nodeId) {
-        snapshots.put(nodeId, simulation.getNode(nodeId).getDisk().captureSnapshot());
+        captureSnapshot(nodeId, simulation.getNode(nodeId).listDisks());
+    }
+
+    private void captureSnapshot(int nodeId, List<SimulatedDisk> disks) {
+        disks.forEach(disk -> snapshots.put(disk, disk.captureSnapshot()));
+        diskIndexesByNodeId.put(nodeId, disks.stream().map(simulation.getNode(nodeId).listDisks()::indexOf).toList());
     }
 
     private void restoreSnapshots() {
-        cluster.getTimeline().recordEvent(null, "rolling back the disks of nodes " + snapshots.keySet());
+        cluster.getTimeline().recordEvent(null, "rolling back the disks of nodes " + diskIndexesByNodeId);
         boolean losesPower = random.nextBoolean();
         cluster.listNodeIds().stream()
                 .map(simulation::getNode)
                 .forEach(losesPower ? SimulatedNode::losePower : SimulatedNode::kill);
         snapshots.forEach(
-                (nodeId, snapshot) -> simulation.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
+                SimulatedDisk::restoreBlockSnapshot);
         network.unblockAllLinks();
         cluster.getBrokerIds().stream()
                 .filter(brokerId -> !staleBrokerIds.contains(brokerId))

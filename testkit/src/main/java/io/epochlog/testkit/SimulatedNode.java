@@ -1,5 +1,6 @@
 package io.epochlog.testkit;
 
+import java.util.Collections;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.disk.ProofFile;
@@ -100,6 +101,11 @@ public final class SimulatedNode {
         }
     }
 
+    /** Exchanges the disks of two shards for the next process. */
+    public void swapDisks(int firstIndex, int secondIndex) {
+        Collections.swap(disks, firstIndex, secondIndex);
+    }
+
     /** Ends the process, if any. The page cache and the proof files survive, connections close and new ones are refused. */
     public void kill() {
         disks.forEach(SimulatedDisk::closeAllFiles);
@@ -181,7 +187,7 @@ public final class SimulatedNode {
 
     /** An exception that matches {@code condition} ends the process, instead of failing the simulation. */
     public void expectExit(Predicate<RuntimeException> condition) {
-        expectedExit = condition;
+        expectedExit = expectedExit.or(condition);
     }
 
     boolean isExpectedExit(RuntimeException failure) {

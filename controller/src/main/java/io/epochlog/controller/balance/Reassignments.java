@@ -62,7 +62,7 @@ public final class Reassignments {
     public Reassignments(
             ControllerMetrics metrics, LeaderElections elections, IntPredicate isStable, ShardPredicate isDiskFull) {
         this.isDiskFull = isDiskFull;
-        shardMoves = new ShardMoves(isDiskFull);
+        shardMoves = new ShardMoves(metrics, isDiskFull);
         this.isStable = isStable;
         this.metrics = metrics;
         this.elections = elections;

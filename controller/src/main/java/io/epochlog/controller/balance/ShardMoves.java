@@ -1,5 +1,6 @@
 package io.epochlog.controller.balance;
 
+import io.epochlog.controller.common.ControllerMetrics;
 import io.epochlog.controller.common.ShardPredicate;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.PartitionTransitions;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class ShardMoves {
     private static final int MAX_REBUILDS_PER_BROKER = 16;
 
-    private final ShardPredicate isDiskFull;
+    private final ControllerMetrics metrics;
+ private final ShardPredicate isDiskFull;
 
     /** Not replicated: after a controller failover, a broker can have twice the limit. */
     private final Map<Integer, Set<PartitionId>> rebuildsByBrokerId = new HashMap<>();
 
-    ShardMoves(ShardPredicate isDiskFull) {
+    ShardMoves(ControllerMetrics metrics, ShardPredicate isDiskFull) {
+ this.metrics = metrics;
         this.isDiskFull = isDiskFull;
     }
 
@@ -74,7 +77,8 @@ final class ShardMoves {
             return false;
         }
         rebuilds.add(partitionId);
-        batch.addBarrier();
+        metrics.shardMoves.increment();
+ batch.addBarrier();
         batch.putPartition(partitionId, PartitionTransitions.moveReplica(batch.getPartition(partitionId), brokerId));
         return true;
     }

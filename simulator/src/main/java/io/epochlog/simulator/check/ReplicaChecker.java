@@ -1,5 +1,8 @@
 package io.epochlog.simulator.check;
 
+import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
@@ -30,7 +33,9 @@ public final class ReplicaChecker {
     private final BucketChecker bucketChecker;
     private final NameReuseChecker nameReuseChecker = new NameReuseChecker();
     private final Map<PartitionId, ObservedPartition> partitions = new LinkedHashMap<>();
-    private final Map<Integer, BrokerView> views = new HashMap<>();
+    
+/** By the result of {@link #computeViewKey}. */
+private final Map<Integer, ShardView> views = new HashMap<>();
 
     public ReplicaChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -56,31 +61,53 @@ public final class ReplicaChecker {
         deletionChecker.recordImage(cluster.getImage());
         bucketChecker.checkChanges();
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
-            if (!broker.node().isServing()) {
-                BrokerView lastView = views.remove(broker.getBrokerId());
-                if (lastView != null && lastView.broker().equals(broker)) {
-                    // One WAL frame can both commit a batch and, by recording damage, end the incarnation.
-                    lastView.replicas().values().forEach(ObservedReplica::checkState);
-                }
-                continue;
-            }
-            BrokerView view = views.get(broker.getBrokerId());
-            MetadataImage image = broker.node().getController().getImage();
-            if (view == null || !view.broker().equals(broker) || view.metadataIndex() != image.getIndex()) {
-                view = createView(broker, image, view != null && view.broker().equals(broker) ? view : null);
-                views.put(broker.getBrokerId(), view);
-            }
-            for (ObservedReplica replica : view.replicas().values()) {
-                replica.leader = broker.findLeader(replica.log.getPartitionId());
-                replica.checkState();
+            for (NodeRuntime runtime : broker.runtimes()) {
+                checkShard(broker, runtime.shardIndex());
             }
         }
+    }
+
+    /** Each shard is checked against its own image, since it can lag behind the others. */
+    private void checkShard(SimulatedBroker broker, int shardIndex) {
+        int key = computeViewKey(broker, shardIndex);
+        LocalReplicas localReplicas = broker.node().getReplicas(shardIndex);
+        if (!localReplicas.isServing()) {
+            ShardView lastView = views.remove(key);
+            if (lastView != null && lastView.broker().equals(broker)) {
+                // One WAL frame can both commit a batch and, by recording damage, end the incarnation.
+                lastView.replicas().values().forEach(ObservedReplica::checkState);
+            }
+            return;
+        }
+        ShardView view = views.get(key);
+        MetadataImage image = broker.node().getController(shardIndex).getImage();
+        if (view == null || !view.broker().equals(broker) || view.metadataIndex() != image.getIndex() || view.hasNewLog(shardIndex)) {
+            view = createView(broker, shardIndex, image, view != null && view.broker().equals(broker) ? view : null);
+            views.put(key, view);
+        }
+        for (ObservedReplica replica : view.replicas().values()) {
+            replica.leader = localReplicas.findLeader(replica.log.getPartitionId());
+            replica.checkState();
+        }
+    }
+
+    private static int computeViewKey(SimulatedBroker broker, int shardIndex) {
+        return broker.getBrokerId() * BrokerProfile.MAX_SHARD_COUNT + shardIndex;
+    }
+
+    /** R12: returns whether no store but the one that the metadata names has a log of the partition. */
+    private static boolean isOnlyInNamedStore(SimulatedBroker broker, PartitionId partitionId) {
+        PartitionState state = broker.findState(partitionId);
+        int namedIndex = state == null ? -1 : state.getShardIndex(broker.getBrokerId());
+        return namedIndex < 0 || broker.node().listShardIndexes().stream()
+                .allMatch(shardIndex -> shardIndex == namedIndex || broker.node().getStore(shardIndex).findLog(partitionId) == null);
     }
 
     /**
      * Reads every replica of a quiet, healthy cluster from its log start, from disk where necessary.
      *
-     * @return false if a read failed, as when it found damage, or a replica does not hold the whole committed log yet
+     * @return false if a read failed, as when it found damage, a replica does not hold the whole committed log yet, or a
+     *     second store of its broker still has a log
      */
     public boolean verifyWholeLogs() {
         Map<PartitionId, List<CompactionChecker.ReplicaContent>> contents = new LinkedHashMap<>();
@@ -88,8 +115,7 @@ public final class ReplicaChecker {
             for (PartitionId partitionId : broker.listPartitions()) {
                 PartitionLog log = broker.findLog(partitionId);
                 if (log == null
-                        || !broker.node().isServing()
-                        || !verifyWholeLog(
+                        || !broker.node().isServing() || !isOnlyInNamedStore(broker, partitionId) || !verifyWholeLog(
                                 broker, log, contents.computeIfAbsent(partitionId, _ -> new ArrayList<>()))) {
                     return false;
                 }
@@ -140,7 +166,8 @@ public final class ReplicaChecker {
         return !compaction.isPassDue() && compaction.equals(log.getCompaction().getState());
     }
 
-    private BrokerView createView(SimulatedBroker broker, MetadataImage image, @Nullable BrokerView previous) {
+    private ShardView createView(SimulatedBroker broker, int shardIndex, MetadataImage image, @Nullable ShardView previous) {
+ List<PartitionId> awaitedIds = new ArrayList<>();
         Map<PartitionId, ObservedReplica> replicas = new LinkedHashMap<>();
         for (Topic topic : image.getTopics()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
@@ -150,22 +177,29 @@ public final class ReplicaChecker {
                         partitions.computeIfAbsent(partitionId, id -> new ObservedPartition(id, !topic.isInternal()));
                 partition.recordState(partitionId, state);
                 nameReuseChecker.addPartition(topic, partitionId, partition.committed);
-                PartitionLog log = broker.findLog(partitionId);
-                if (log != null) {
+                PartitionLog log = broker.node().getStore(shardIndex).findLog(partitionId);
+                if (log == null && state.getShardIndex(broker.getBrokerId()) == shardIndex) {
+                    awaitedIds.add(partitionId);
+                } else if (log != null) {
                     ObservedReplica replica =
                             previous == null ? null : previous.replicas().get(partitionId);
                     if (replica == null || !replica.log.equals(log)) {
-                        replica = new ObservedReplica(broker, log, partition);
+                        replica = new ObservedReplica(broker, shardIndex, log, partition);
                     }
                     replica.state = state;
                     replicas.put(partitionId, replica);
                 }
             }
         }
-        return new BrokerView(broker, image.getIndex(), replicas);
+        return new ShardView(broker, image.getIndex(), replicas, awaitedIds);
     }
 
-    private record BrokerView(SimulatedBroker broker, long metadataIndex, Map<PartitionId, ObservedReplica> replicas) {}
+    /** {@code awaitedIds} are assigned to the shard, which has not created their logs yet. */
+    private record ShardView(SimulatedBroker broker, long metadataIndex, Map<PartitionId, ObservedReplica> replicas, List<PartitionId> awaitedIds) {
+        boolean hasNewLog(int shardIndex) {
+            return !awaitedIds.isEmpty() && awaitedIds.stream().anyMatch(partitionId -> broker.node().getStore(shardIndex).findLog(partitionId) != null);
+        }
+    }
 
     private final class ObservedPartition {
         final CommittedLog committed;
@@ -188,7 +222,7 @@ public final class ReplicaChecker {
                     .recordEvent(
                             partitionId,
                             "version=" + version + " epoch=" + state.epoch() + " leader=" + state.leader()
-                                    + " isr=" + state.isr() + " replicas=" + state.replicas()
+                                    + " isr=" + state.isr() + " replicas=" + state.replicas() + (state.shardIndexes().isEmpty() ? "" : " shards=" + state.shardIndexes())
                                     + (state.isEpochStarted() ? " " + state.lastStart() : "")
                                     + (state.lastForcedEpoch() == state.epoch() ? " forced" : "") + " committed="
                                     + committed.getEndOffset());
@@ -202,7 +236,8 @@ public final class ReplicaChecker {
     private final class ObservedReplica {
         final PartitionLog log;
         private final SimulatedBroker broker;
-        private final ObservedPartition partition;
+        private final int shardIndex;
+ private final ObservedPartition partition;
         private final CommittedLog committed;
         private final String name;
 
@@ -218,12 +253,13 @@ public final class ReplicaChecker {
         private long verifiedOffset;
         private long checkedLogStartOffset;
 
-        ObservedReplica(SimulatedBroker broker, PartitionLog log, ObservedPartition partition) {
-            this.broker = broker;
+        ObservedReplica(SimulatedBroker broker, int shardIndex, PartitionLog log, ObservedPartition partition) {
+ this.broker = broker;
+ this.shardIndex = shardIndex;
             this.log = log;
             this.partition = partition;
             committed = partition.committed;
-            name = "broker=" + broker.getBrokerId();
+            name = "broker=" + broker.getBrokerId() + (shardIndex == 0 ? "" : " shard=" + shardIndex);
             end = log.getEndPosition();
 
             recordEvent("opens with history=" + log.getEpochHistory().getEntries() + " logStart="
@@ -234,6 +270,10 @@ public final class ReplicaChecker {
             LogPosition newEnd = log.getEndPosition();
             LogPosition newDurable = log.getDurablePosition();
 
+            int namedIndex = Objects.requireNonNull(state).getShardIndex(broker.getBrokerId());
+            if (namedIndex >= 0 && namedIndex != shardIndex && leader != null) {
+                throw committed.createViolation("P2", name + " leads a log that the metadata assigns to shard=" + namedIndex);
+            }
             committed.recordLogStart(log.getLogStartOffset());
             if (leader != null && newEnd.offset() > end.offset()) {
                 recordAppends(Math.max(end.offset(), log.getLogStartOffset()));

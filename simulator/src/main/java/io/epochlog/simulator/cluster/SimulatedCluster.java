@@ -1,5 +1,7 @@
 package io.epochlog.simulator.cluster;
 
+import java.util.HashSet;
+import java.util.HashMap;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -53,8 +55,13 @@ public final class SimulatedCluster {
     private final Map<Integer, ControllerNode> controllers = new TreeMap<>();
     private final List<Consumer<Integer>> stopListeners = new ArrayList<>();
 
-    /** For each broker, the bits flipped in its second identity file since its last successful start. */
-    private final Map<Integer, Integer> identityFlipCounts = new TreeMap<>();
+    /** For each store, the bits flipped in its second identity file since its last successful start. */
+    private final Map<SimulatedDisk, Integer> identityFlipCounts = new HashMap<>();
+
+    /** The disks whose store a broker has opened. */
+    private final Set<SimulatedDisk> initializedDisks = new HashSet<>();
+
+    private final Map<Integer, List<Integer>> swappedShardsByBrokerId = new TreeMap<>();
 
     private final Map<Integer, List<Integer>> offlineShardsByBrokerId = new TreeMap<>();
     private @Nullable SimulatedObjectStore objectStore;
@@ -70,7 +77,12 @@ public final class SimulatedCluster {
             brokerIds.add(brokerId);
         }
         for (int nodeId : listNodeIds()) {
+            simulation.getNode(nodeId).expectExit(failure -> failure instanceof OperatorException refusal && handleRefusedStart(simulation.getNode(nodeId), refusal));
             simulation.getNode(nodeId).setStopListener(() -> {
+                List<Integer> swappedIndexes = swappedShardsByBrokerId.remove(nodeId);
+                if (swappedIndexes != null) {
+                    simulation.getNode(nodeId).swapDisks(swappedIndexes.getFirst(), swappedIndexes.getLast());
+                }
                 brokers.remove(nodeId);
                 controllers.remove(nodeId);
                 timeline.recordEvent(null, "node " + nodeId + " stopped");
@@ -158,8 +170,7 @@ public final class SimulatedCluster {
         timeline.recordEvent(null, "node " + nodeId + " starts");
         NodeRuntime runtime = machine.start();
         runtime.loop().execute(() -> {
-            try {
-                if (controllerIds.contains(nodeId)) {
+            if (controllerIds.contains(nodeId)) {
                     controllers.put(
                             nodeId,
                             ControllerNode.start(
@@ -170,15 +181,46 @@ public final class SimulatedCluster {
                 } else {
                     startBroker(machine, runtime);
                 }
-            } catch (OperatorException refusal) {
-                handleRefusedStart(machine, refusal);
-            }
+            
         });
     }
 
     /** Gives the broker at least {@code shardCount} shards from its next start. */
     public void addShards(int brokerId, int shardCount) {
-        simulation.getNode(brokerId).addDisks(shardCount);
+        SimulatedNode node = simulation.getNode(brokerId);
+        int previousCount = node.getShardCount();
+        node.addDisks(shardCount);
+        node.listDisks().stream().skip(previousCount).forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+    }
+
+    public boolean hasShards() {
+        return brokerIds.stream().anyMatch(brokerId -> simulation.getNode(brokerId).getShardCount() > 1);
+    }
+
+    /** Returns the disk that the latest image names for the broker's replica. */
+    public SimulatedDisk getDisk(int brokerId, PartitionId partitionId) {
+        PartitionState state = getImage().findPartition(partitionId);
+        return simulation.getNode(brokerId).getDisk(state == null ? 0 : Math.max(0, state.getShardIndex(brokerId)));
+    }
+
+    public boolean hasLostSyncedData(int brokerId) {
+        return simulation.getNode(brokerId).listDisks().stream().anyMatch(SimulatedDisk::hasLostSyncedData);
+    }
+
+    /**
+     * Starts a stopped broker with two intact stores swapped, which it must refuse. They are swapped back when that process
+     * ends. Does nothing if one of them is offline, new or damaged.
+     */
+    public void swapStores(int brokerId, int firstIndex, int secondIndex) {
+        SimulatedNode node = simulation.getNode(brokerId);
+        List<Integer> shardIndexes = List.of(firstIndex, secondIndex);
+        if (offlineShardsByBrokerId.getOrDefault(brokerId, List.of()).isEmpty()
+                && shardIndexes.stream().map(node::getDisk).allMatch(disk -> initializedDisks.contains(disk) && !disk.hasLostSyncedData())) {
+            timeline.recordEvent(null, "swapping disks=" + shardIndexes + " of broker=" + brokerId);
+            node.swapDisks(firstIndex, secondIndex);
+            swappedShardsByBrokerId.put(brokerId, shardIndexes);
+            startNode(brokerId);
+        }
     }
 
     /** Makes the broker's later starts omit these shards, as if their disks had failed. */
@@ -194,23 +236,37 @@ public final class SimulatedCluster {
                 .map(shardIndex -> shardIndex == 0 ? firstRuntime : machine.startShard(firstRuntime, shardIndex))
                 .toList();
         BrokerNode.start(runtimes, brokerSettings, node -> {
+            Invariants.checkState(!swappedShardsByBrokerId.containsKey(brokerId), "brokerId=%d started on swapped stores", brokerId);
             brokers.put(brokerId, new SimulatedBroker(runtimes, node));
-            identityFlipCounts.remove(brokerId);
+            for (NodeRuntime runtime : runtimes) {
+                identityFlipCounts.remove(machine.getDisk(runtime.shardIndex()));
+                initializedDisks.add(machine.getDisk(runtime.shardIndex()));
+            }
             runtimes.forEach(SimulatedCluster::varyBatchingDelay);
         });
     }
 
-    /** A broker may refuse to start only if faults hit every copy of its identity. The operator then empties its disk. */
-    private void handleRefusedStart(SimulatedNode machine, OperatorException refusal) {
-        if (identityFlipCounts.getOrDefault(machine.getNodeId(), 0) < 2
-                || !String.valueOf(refusal.getMessage()).startsWith("cannot identify the data directory")) {
-            throw refusal;
+    /**
+     * Returns whether a broker may refuse to start: its stores are swapped, or faults hit every copy of a store's identity. The
+     * operator then swaps them back, or empties that disk.
+     */
+    private boolean handleRefusedStart(SimulatedNode machine, OperatorException refusal) {
+        String message = String.valueOf(refusal.getMessage());
+        List<SimulatedDisk> unidentifiedDisks = machine.listDisks().stream()
+                .filter(disk -> identityFlipCounts.getOrDefault(disk, 0) >= 2 && message.startsWith("cannot identify the data directory"))
+                .toList();
+        if (unidentifiedDisks.isEmpty()
+                && !(swappedShardsByBrokerId.containsKey(machine.getNodeId()) && message.contains("holds the store of shardIndex="))) {
+            return false;
         }
         simulation.scheduleMs(0, () -> {
-            machine.losePower();
-            machine.getDisk().wipe();
+            if (!unidentifiedDisks.isEmpty()) {
+                machine.losePower();
+                unidentifiedDisks.forEach(SimulatedDisk::wipe);
+            }
             startNode(machine.getNodeId());
         });
+        return true;
     }
 
     /** Copies the disks of all controllers at one instant. */
@@ -275,12 +331,11 @@ public final class SimulatedCluster {
         controllerIds.forEach(this::startNode);
     }
 
-    /** Flips a bit of the node's disk. */
-    public void flipBit(int nodeId) {
-        simulation.getNode(nodeId).getDisk().flipRandomBit("").ifPresent(path -> {
+    public void flipBit(SimulatedDisk disk) {
+ disk.flipRandomBit("").ifPresent(path -> {
             timeline.recordEvent(null, "flipped a bit of " + path);
             if (path.equals(IdentityFiles.COPY_PATH)) {
-                identityFlipCounts.merge(nodeId, 1, Integer::sum);
+                identityFlipCounts.merge(disk, 1, Integer::sum);
             }
         });
     }
