@@ -43,6 +43,10 @@ public final class TestBroker implements BrokerDiskStatus {
     public UUID clusterId;
     public UUID directoryId;
     public WalPosition walPosition = new WalPosition(0, 0);
+    
+    /** One for each shard above 0, from the next start. */
+    public List<UUID> furtherDirectoryIds = List.of();
+
     public long metadataIndex;
     public long walStallMs;
     public boolean diskFull;
@@ -79,7 +83,7 @@ public final class TestBroker implements BrokerDiskStatus {
         client = new ControllerClient(
                 runtime,
                 cluster.voters,
-                new BrokerProfile(endpoint, endpoint, "", "host" + node.getNodeId()),
+                new BrokerProfile(endpoint, endpoint, "", "host" + node.getNodeId()).withShards(1 + furtherDirectoryIds.size(), List.of()),
                 ControllerClientSettings.DEFAULTS,
                 this);
         updates.clear();
@@ -97,10 +101,8 @@ public final class TestBroker implements BrokerDiskStatus {
     }
 
     void registerIncarnation() {
-        client.register(
-                Map.of(
-                        0,
-                        new DiskReport(
+        Map<Integer, DiskReport> reports = new HashMap<>();
+ reports.put(0, new DiskReport(
                                 clusterId,
                                 directoryId,
                                 walPosition,
@@ -108,7 +110,11 @@ public final class TestBroker implements BrokerDiskStatus {
                                 false,
                                 damagedPartitions,
                                 List.copyOf(provenProcessIds),
-                                null)),
+                                null));
+ for (UUID furtherId : furtherDirectoryIds) {
+ reports.put(reports.size(), new DiskReport(clusterId, furtherId, walPosition, metadataIndex, false, List.of()));
+}
+ client.register(reports,
                 () -> {
                     clusterId = client.getImage().getClusterId();
                     walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);
