@@ -126,10 +126,14 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return image.isTopicDeleted(toUuid(topicId));
     }
 
-    /** Returns the first replica of the partition's final assignment, or -1 for an unknown partition. */
-    public int findPreferredLeader(Uuid topicId, int partitionIndex) {
+    /** Returns the first replica of the partition's final assignment, or {@link LeaderShard#UNKNOWN}. */
+ public LeaderShard findPreferredLeader(Uuid topicId, int partitionIndex) {
         PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
-        return state == null ? -1 : state.getFinalReplicas().getFirst();
+        if (state == null) {
+ return LeaderShard.UNKNOWN;
+ }
+ int brokerId = state.getFinalReplicas().getFirst();
+ return new LeaderShard(brokerId, state.getFinalShardIndex(brokerId));
     }
 
     /** Returns the offset below which a partition of this catalog has no records. */

@@ -1,5 +1,6 @@
 package io.epochlog.groups.kafka;
 
+import io.epochlog.groups.common.LeaderShard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The default assignor of KIP-848 groups. Like Kafka's {@code uniform}, it balances partition counts to within one and
  * moves the fewest partitions that achieve this. Among such assignments it gives each member partitions of few brokers,
- * because a consumer keeps one Fetch request pending per broker, and requests are what costs CPU time. Next it
- * prefers few topics, because a consumer of a regular expression requests the metadata of each assigned topic. Groups whose
+ * because a consumer keeps one Fetch request pending per broker, and requests are what costs CPU time. Within a broker it prefers one
+ * shard, to which the connection can move. Next it prefers few topics, because a consumer of a regular expression requests the metadata of each assigned topic. Groups whose
  * members have different subscriptions get {@code uniform}. Confined to the group thread.
  */
 public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
@@ -38,23 +39,23 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
 
     private final BrokerLocator locator;
 
-    /** Finds the broker that leads a partition while no broker is down. */
+    /** Finds the shard that leads a partition while no broker is down. */
     public interface BrokerLocator {
-        int findPreferredLeader(Uuid topicId, int partitionIndex);
+        LeaderShard findPreferredLeader(Uuid topicId, int partitionIndex);
     }
 
-    private record Partition(Uuid topicId, int index, int brokerId) {
-        Location getLocation() {
-            return new Location(brokerId, topicId);
+    private record Partition(Uuid topicId, int index, LeaderShard shard) {
+ Location getLocation() {
+ return new Location(shard, topicId);
         }
     }
 
     /** Identifies the partitions that are equally good for any member. */
-    private record Location(int brokerId, Uuid topicId) {}
+    private record Location(LeaderShard shard, Uuid topicId) {}
 
     private static final class Member {
         final String id;
-        /** Those of the broker with the most come first, and among them those of the topic with the most. */
+        /** Those of the shard with the most come first, and among them those of the topic with the most. */
         final List<Partition> partitions;
 
         int quota;
@@ -118,9 +119,9 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
         return new GroupAssignment(assignments);
     }
 
-    /** Lists the subscribed partitions of {@code assignment} by broker, the broker with the most first. */
+    /** Lists the subscribed partitions of {@code assignment} by shard, the shard with the most first. */
     private List<Partition> listPartitions(MemberAssignment assignment, Map<Uuid, Integer> partitionCounts) {
-        SortedMap<Integer, List<Partition>> partitionsByBroker = new TreeMap<>();
+        SortedMap<LeaderShard, List<Partition>> partitionsByShard = new TreeMap<>();
         List<Uuid> topicIds = new ArrayList<>(assignment.partitions().keySet());
         topicIds.sort(Comparator.<Uuid>comparingInt(
                         topicId -> -getIndexes(assignment, topicId).size())
@@ -129,14 +130,13 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
             for (int index :
                     new TreeSet<>(getIndexes(assignment, topicId)).headSet(partitionCounts.getOrDefault(topicId, 0))) {
                 Partition partition = locatePartition(topicId, index);
-                partitionsByBroker
-                        .computeIfAbsent(partition.brokerId(), _ -> new ArrayList<>())
+                partitionsByShard.computeIfAbsent(partition.shard(), _ -> new ArrayList<>())
                         .add(partition);
             }
         });
         List<Partition> partitions = new ArrayList<>();
-        partitionsByBroker.values().stream()
-                .sorted(Comparator.comparingInt(brokerPartitions -> -brokerPartitions.size()))
+        partitionsByShard.values().stream()
+                .sorted(Comparator.comparingInt(shardPartitions -> -shardPartitions.size()))
                 .forEach(partitions::addAll);
         return partitions;
     }
@@ -183,17 +183,18 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
     }
 
     /**
-     * Members first take from a topic that they already read at the same broker, then from other topics at their brokers, and
+     * Members first take from a topic that they already read at the same shard, then from other topics at their shards, then from
+ * their brokers' other shards, and
      * then consecutive runs of what is left.
      */
     private static void assignRemainder(List<Member> members, Map<Location, Queue<Partition>> unassigned) {
         members.forEach(member -> member.takeSimilarPartitions(partition -> unassigned.get(partition.getLocation())));
+        SortedMap<LeaderShard, Queue<Partition>> unassignedByShard = new TreeMap<>();
+        unassigned.forEach((location, partitions) -> unassignedByShard.computeIfAbsent(location.shard(), _ -> new ArrayDeque<>()).addAll(partitions));
+        members.forEach(member -> member.takeSimilarPartitions(partition -> unassignedByShard.get(partition.shard())));
         SortedMap<Integer, Queue<Partition>> unassignedByBroker = new TreeMap<>();
-        unassigned.forEach((location, partitions) -> unassignedByBroker
-                .computeIfAbsent(location.brokerId(), _ -> new ArrayDeque<>())
-                .addAll(partitions));
-        members.forEach(
-                member -> member.takeSimilarPartitions(partition -> unassignedByBroker.get(partition.brokerId())));
+        unassignedByShard.forEach((shard, partitions) -> unassignedByBroker.computeIfAbsent(shard.brokerId(), _ -> new ArrayDeque<>()).addAll(partitions));
+        members.forEach(member -> member.takeSimilarPartitions(partition -> unassignedByBroker.get(partition.shard().brokerId())));
         Queue<Partition> remainder = new ArrayDeque<>();
         unassignedByBroker.values().forEach(remainder::addAll);
         members.forEach(member -> member.takePartitions(remainder));

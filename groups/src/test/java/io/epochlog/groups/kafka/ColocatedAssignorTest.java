@@ -1,5 +1,6 @@
 package io.epochlog.groups.kafka;
 
+import io.epochlog.groups.common.LeaderShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
     private final Map<Uuid, Integer> partitionCounts = new TreeMap<>();
     private final Map<String, Map<Uuid, Set<Integer>>> assignments = new TreeMap<>();
     private int brokerCount = 3;
+ private int shardCount = 1;
     private int nextMemberIndex;
 
     private record Partition(Uuid topicId, int index) {}
@@ -49,6 +51,25 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
             assignPartitions();
         }
         assertThat(countConnections()).isBetween(10_000L, 10_300L);
+    }
+
+    @Test
+    void givesMembersThatJoinInStepsPartitionsOfOneShard() {
+        shardCount = 6;
+        for (int topic = 0; topic < 8; topic++) {
+            partitionCounts.put(new Uuid(1, topic), 999);
+        }
+        for (int joinCount : List.of(1, 9, 490, 500, 998)) {
+            addMembers(joinCount);
+            assignPartitions();
+        }
+        long shardReadCount = assignments.values().stream()
+                .mapToLong(assignment -> assignment.entrySet().stream()
+                        .flatMap(entry -> entry.getValue().stream().map(index -> findShard(entry.getKey(), index)))
+                        .distinct()
+                        .count())
+                .sum();
+        assertThat(shardReadCount).isBetween(1_998L, 2_060L);
     }
 
     @Test
@@ -136,7 +157,7 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
         partitionCounts.putAll(Map.of(firstTopicId, 2, secondTopicId, 1));
         var members = Map.of(
                 "a", createMember(Set.of(firstTopicId), Map.of()), "b", createMember(Set.of(secondTopicId), Map.of()));
-        var result = new ColocatedAssignor(this::findBroker)
+        var result = new ColocatedAssignor(this::findShard)
                 .assign(new GroupSpecImpl(members, SubscriptionType.HETEROGENEOUS, Map.of()), this);
         assertThat(result.members().get("a").partitions()).isEqualTo(Map.of(firstTopicId, Set.of(0, 1)));
         assertThat(result.members().get("b").partitions()).isEqualTo(Map.of(secondTopicId, Set.of(0)));
@@ -153,6 +174,10 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
                 + Math.min(aboveQuotaCount, partitionCount % previous.size());
     }
 
+    private LeaderShard findShard(Uuid topicId, int partitionIndex) {
+        return new LeaderShard(findBroker(topicId, partitionIndex), partitionIndex / brokerCount % shardCount);
+    }
+
     private int findBroker(Uuid topicId, int partitionIndex) {
         return Math.floorMod(topicId.getLeastSignificantBits() * 7 + partitionIndex, brokerCount);
     }
@@ -167,7 +192,7 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
         Map<String, MemberSubscriptionAndAssignmentImpl> members = new HashMap<>();
         assignments.forEach(
                 (memberId, assignment) -> members.put(memberId, createMember(partitionCounts.keySet(), assignment)));
-        new ColocatedAssignor(this::findBroker)
+        new ColocatedAssignor(this::findShard)
                 .assign(new GroupSpecImpl(members, SubscriptionType.HOMOGENEOUS, Map.of()), this)
                 .members()
                 .forEach((memberId, assignment) -> assignments.put(memberId, assignment.partitions()));
