@@ -36,6 +36,10 @@ public final class InMemoryCluster implements OperatorTransport {
     public List<Integer> diskFullBrokerIds = List.of();
     public List<Integer> declaredLostBrokerIds = List.of();
     public List<Integer> movedBrokerIds = List.of();
+    public Map<Integer, List<Integer>> fullShardIndexesByBroker = Map.of();
+    public int shardCount = 1;
+    public Map<Integer, List<Integer>> offlineShardIndexesByBroker = Map.of();
+    public List<Integer> shardIndexes = List.of();
     public OffsetGaps gaps = OffsetGaps.NONE;
     public boolean writable = true;
     final Set<Integer> staleBrokerIds = new HashSet<>();
@@ -77,7 +81,7 @@ public final class InMemoryCluster implements OperatorTransport {
             case OperatorRequest.DescribeCluster _ ->
                 new OperatorResponse.Cluster(
                         !staleBrokerIds.contains(broker.port()),
-                        members.stream().map(InMemoryCluster::describeBroker).toList(),
+                        members.stream().map(this::describeBroker).toList(),
                         List.of("events"));
             case OperatorRequest.DescribeTopic _ ->
                 new OperatorResponse.TopicState(new Topic(
@@ -95,7 +99,7 @@ public final class InMemoryCluster implements OperatorTransport {
                                 -1,
                                 -1,
                                 0,
-                                gaps.gaps()))));
+                                gaps.gaps()).withShardIndexes(shardIndexes))));
             case OperatorRequest.DescribeReplicas _ ->
                 new OperatorResponse.Replicas(List.of(new ReplicaState(
                         new PartitionId(TOPIC_ID, 0),
@@ -107,7 +111,7 @@ public final class InMemoryCluster implements OperatorTransport {
                         42)));
             case OperatorRequest.DescribeControllers _ ->
                 new OperatorResponse.Controllers(
-                        100, List.of(100), List.of(), diskFullBrokerIds, false, declaredLostBrokerIds, movedBrokerIds);
+                        100, List.of(100), List.of(), diskFullBrokerIds, false, declaredLostBrokerIds, movedBrokerIds, fullShardIndexesByBroker);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));
@@ -135,8 +139,8 @@ public final class InMemoryCluster implements OperatorTransport {
         return new OperatorResponse.Checksum(index * OFFSETS_PER_BATCH, sizeBytes, checksum);
     }
 
-    private static BrokerState describeBroker(BrokerIncarnation identity) {
+    private BrokerState describeBroker(BrokerIncarnation identity) {
         Endpoint endpoint = new Endpoint("host", identity.brokerId());
-        return new BrokerState(identity, new BrokerProfile(endpoint, endpoint, "", "machine"), true, false);
+        return new BrokerState(identity, new BrokerProfile(endpoint, endpoint, "", "machine").withShards(shardCount, offlineShardIndexesByBroker.getOrDefault(identity.brokerId(), List.of())), true, false);
     }
 }

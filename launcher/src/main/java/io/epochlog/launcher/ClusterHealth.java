@@ -1,5 +1,6 @@
 package io.epochlog.launcher;
 
+import java.util.function.BiPredicate;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a cluster as Kafka clients see it, internal partitions included.
  *
  * @param missingBrokers brokers that are assigned replicas but are not live
- * @param diskFullBrokers live brokers that append no records, which therefore do not count as in sync
+ * @param diskFullBrokers live brokers with a shard that appends no records
  * @param offlinePartitions partitions without a leader
  * @param readOnlyPartitions partitions with a leader that refuses writes
  * @param underReplicatedPartitions writable partitions with a replica that is not in sync
@@ -92,6 +93,11 @@ public record ClusterHealth(
     /** {@code refusingPartitions} are known to refuse writes, whatever {@code metadata} suggests. */
     public static ClusterHealth evaluateHealth(
             ClusterMetadata metadata, List<Integer> diskFullBrokers, Set<TopicPartition> refusingPartitions) {
+        return evaluateHealth(metadata, diskFullBrokers, (_, _) -> true, refusingPartitions);
+    }
+
+    /** {@code isOnFullShard} selects the replicas of {@code diskFullBrokers} that do not count as in sync. */
+    public static ClusterHealth evaluateHealth(ClusterMetadata metadata, List<Integer> diskFullBrokers, BiPredicate<TopicPartition, Integer> isOnFullShard, Set<TopicPartition> refusingPartitions) {
         List<Integer> liveBrokers =
                 metadata.liveBrokers().stream().map(Node::id).sorted().toList();
         Set<Integer> liveBrokerSet = new HashSet<>(liveBrokers);
@@ -111,7 +117,7 @@ public record ClusterHealth(
                         .filter(id -> !liveBrokerSet.contains(id))
                         .forEach(missingBrokers::add);
                 long writableIsrSize = partition.isr().stream()
-                        .filter(node -> liveBrokerSet.contains(node.id()) && !diskFullBrokers.contains(node.id()))
+                        .filter(node -> liveBrokerSet.contains(node.id()) && !(diskFullBrokers.contains(node.id()) && isOnFullShard.test(new TopicPartition(topic.name(), partition.partition()), node.id())))
                         .count();
                 String name = topic.name() + "-" + partition.partition();
                 if (partition.leader() == null

@@ -105,7 +105,7 @@ public final class BrokerAwaitSafeStopCommand implements Runnable {
                 PartitionState partition = topic.partitions().get(index);
                 long remainingCount = partition.isr().stream()
                         .filter(member -> !stoppingIds.contains(member.brokerId()) && writable.isReachable(member))
-                        .filter(member -> !controllers.diskFullBrokerIds().contains(member.brokerId()))
+                        .filter(member -> !controllers.isDiskFull(partition, member.brokerId()))
                         .count();
                 if (Collections.disjoint(partition.replicas(), stoppingIds)) {
                     continue;

@@ -42,7 +42,7 @@ public final class BrokerCommand {
             boolean slow,
             String address,
             String rack,
-            String machine,
+            String machine, int shardCount, List<Integer> offlineShards,
             @Nullable String release) {
         static BrokerRow describeBroker(ClusterView cluster, BrokerState broker, boolean slow) {
             BrokerProfile profile = broker.profile();
@@ -54,11 +54,15 @@ public final class BrokerCommand {
                     slow,
                     OperatorClient.formatAddress(profile.kafkaEndpoint()),
                     profile.rack(),
-                    profile.machine(),
+                    profile.machine(), profile.shardCount(), profile.offlineShardIndexes(),
                     cluster.askBroker(broker.identity().brokerId(), new OperatorRequest.DescribeRelease())
                                     instanceof OperatorResponse.Release(String version)
                             ? version
                             : null);
+        }
+
+        String formatShards() {
+            return shardCount + (offlineShards.isEmpty() ? "" : " (offline: " + Table.formatCell(offlineShards) + ")");
         }
 
         String formatState() {
@@ -93,14 +97,14 @@ public final class BrokerCommand {
                                 slowBrokerIds.contains(broker.identity().brokerId())))
                         .toList();
             });
-            Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE", "RELEASE");
+            Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE", "SHARDS", "RELEASE");
             rows.forEach(row -> table.addRow(
                     row.id(),
                     row.incarnation(),
                     row.formatState(),
                     row.address(),
                     row.rack(),
-                    row.machine(),
+                    row.machine(), row.formatShards(),
                     row.release()));
             output.print(rows, () -> table);
         }

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** Previews a {@link RebalancePlan}, or starts its reassignments. They continue if the command is interrupted. */
 @Command(
         name = "rebalance",
-        description = "Even out replicas and leaders among the live brokers. Only previews without --execute.")
+        description = "Even out replicas and leaders among the live brokers and their shards. Only previews without --execute.")
 public final class ClusterRebalanceCommand extends AdminCommand {
     @Spec
     CommandSpec command;
@@ -49,10 +49,13 @@ public final class ClusterRebalanceCommand extends AdminCommand {
             description = "Brokers that each broker may share partitions with. Default: ${DEFAULT-VALUE}.")
     int peerLimit = ControllerSettings.DEFAULTS.peerLimit();
 
+    @Option(names = "--shard-limit", paramLabel = "ID=COUNT", split = ",", description = "Use only the first COUNT shards of a broker, so that its shard.count can be lowered.")
+    Map<Integer, Integer> shardLimitsByBrokerId = new HashMap<>();
+
     @Override
     protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
         RebalancePlan plan =
-                ClusterView.queryCluster(connection, cluster -> RebalancePlan.createPlan(cluster, peerLimit));
+                ClusterView.queryCluster(connection, cluster -> RebalancePlan.createPlan(cluster, peerLimit, shardLimitsByBrokerId));
         output.print(plan, plan::formatText);
         if (plan.partitions().isEmpty()) {
             return;
@@ -65,12 +68,7 @@ public final class ClusterRebalanceCommand extends AdminCommand {
         if (throttle != null) {
             ReassignmentRequests.setThrottle(admin, throttle);
         }
-        Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments = new HashMap<>();
-        plan.partitions()
-                .forEach(change -> reassignments.put(
-                        new TopicPartition(change.topic(), change.partition()),
-                        Optional.of(new NewPartitionReassignment(change.after()))));
-        ReassignmentRequests.startReassignments(admin, reassignments);
+        plan.startMoves(admin, connection);
         if (shouldReturnEarly) {
             progress.println("The moves have started. 'epochlog reassignment status' shows their progress.");
         } else {

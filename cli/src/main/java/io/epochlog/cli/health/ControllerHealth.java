@@ -1,5 +1,7 @@
 package io.epochlog.cli.health;
 
+import io.epochlog.metadata.PartitionState;
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Table;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param activeId null if no controller is active; the lists are then empty
  * @param diskFullBrokerIds from the heartbeats of the brokers; printed as a part of their health
+ * @param fullShardIndexesByBroker empty if the controller runs an earlier release
  * @param declaredLostBrokerIds the brokers that no election waits for; empty below feature version 4
  * @param movedBrokerIds the brokers whose earlier processes on other hosts keep partitions from electing a leader
  * @param error why {@code activeId} is null
@@ -23,7 +26,7 @@ public record ControllerHealth(
         List<Integer> controllerIds,
         List<Integer> failedIds,
         @JsonIgnore List<Integer> diskFullBrokerIds,
-        @JsonIgnore List<Integer> declaredLostBrokerIds,
+        @JsonIgnore Map<Integer, List<Integer>> fullShardIndexesByBroker, @JsonIgnore List<Integer> declaredLostBrokerIds,
         List<Integer> movedBrokerIds,
         @Nullable String error) {
     /** Longer than a controller failover. */
@@ -38,7 +41,7 @@ public record ControllerHealth(
                     quorum.activeId(),
                     quorum.controllerIds(),
                     quorum.failedIds(),
-                    quorum.diskFullBrokerIds(),
+                    quorum.diskFullBrokerIds(), quorum.fullShardIndexesByBroker(),
                     quorum.declaredLostBrokerIds(),
                     quorum.movedBrokerIds(),
                     null);
@@ -48,7 +51,12 @@ public record ControllerHealth(
     }
 
     public static ControllerHealth createUnknown(@Nullable String error) {
-        return new ControllerHealth(null, List.of(), List.of(), List.of(), List.of(), List.of(), error);
+        return new ControllerHealth(null, List.of(), List.of(), List.of(), Map.of(), List.of(), List.of(), error);
+    }
+
+    /** Returns whether the broker's replica of {@code partition} is on a full disk. */
+    public boolean isDiskFull(PartitionState partition, int brokerId) {
+        return diskFullBrokerIds.contains(brokerId) && fullShardIndexesByBroker.getOrDefault(brokerId, List.of(0)).contains(partition.getShardIndex(brokerId));
     }
 
     public boolean hasFailure() {

@@ -1,5 +1,6 @@
 package io.epochlog.cli.health;
 
+import java.util.Map;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -33,7 +34,8 @@ public final class HealthQuery {
     private final Set<BrokerIncarnation> liveBrokers = new HashSet<>();
 
     private final Set<TopicPartition> refusingPartitions = new HashSet<>();
-    private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
+    private final Set<Map.Entry<TopicPartition, Integer>> fullReplicas = new HashSet<>();
+ private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
 
     public HealthQuery(ClusterView view) {
         this.view = view;
@@ -58,13 +60,11 @@ public final class HealthQuery {
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
         controllers.declaredLostBrokerIds().forEach(awaitedBrokerIds::remove);
         ClusterHealth cluster =
-                ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), refusingPartitions);
+                ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), (partition, brokerId) -> fullReplicas.contains(Map.entry(partition, brokerId)), refusingPartitions);
         List<Integer> slowBrokerIds =
                 cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
-        return new HealthReport(
-                controllers.hasFailure() ? cluster.markDegraded() : cluster,
-                slowBrokerIds,
-                List.copyOf(awaitedBrokerIds),
+        List<HealthReport.Shard> offlineShards = listOfflineShards(writable.getRemainingTopics());
+        return new HealthReport(controllers.hasFailure() || !offlineShards.isEmpty() ? cluster.markDegraded() : cluster, slowBrokerIds, List.copyOf(awaitedBrokerIds), offlineShards,
                 fetchRefusedProducers(),
                 controllers);
     }
@@ -82,6 +82,21 @@ public final class HealthQuery {
                 .toList();
     }
 
+    private List<HealthReport.Shard> listOfflineShards(List<Topic> topics) {
+        List<HealthReport.Shard> shards = new ArrayList<>();
+        for (BrokerState broker : view.getBrokers()) {
+            int brokerId = broker.identity().brokerId();
+            for (int shardIndex : broker.live() ? broker.profile().offlineShardIndexes() : List.<Integer>of()) {
+                long replicaCount = topics.stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .filter(state -> state.getShardIndex(brokerId) == shardIndex)
+                        .count();
+                shards.add(new HealthReport.Shard(brokerId, shardIndex, replicaCount));
+            }
+        }
+        return shards;
+    }
+
     private TopicDescription describeTopic(Topic topic, ControllerHealth controllers, WritablePartitions writable) {
         List<TopicPartitionInfo> partitions = new ArrayList<>();
         for (PartitionState state : topic.partitions()) {
@@ -91,8 +106,8 @@ public final class HealthQuery {
                     .map(member -> createNode(member.brokerId()))
                     .toList();
             long appendingCount = isr.stream()
-                    .filter(node -> !controllers.diskFullBrokerIds().contains(node.id()))
-                    .count();
+                    .filter(node -> !controllers.isDiskFull(state, node.id())).count();
+            state.replicas().stream().filter(brokerId -> controllers.isDiskFull(state, brokerId)).forEach(brokerId -> fullReplicas.add(Map.entry(new TopicPartition(topic.name(), index), brokerId)));
             if (appendingCount < topic.config().getMinInSyncReplicas() || writable.isRefusing(topic, index)) {
                 refusingPartitions.add(new TopicPartition(topic.name(), index));
             }

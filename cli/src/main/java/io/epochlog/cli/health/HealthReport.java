@@ -16,14 +16,23 @@ import org.apache.kafka.common.errors.AuthorizationException;
  * The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded.
  *
  * @param awaitedBrokers the brokers that are down, are not declared lost, and hold a replica of a partition without a leader
+ * @param offlineShards those of live brokers, whose disks were unusable at the start
  * @param refusedProducers those of the last minutes; they do not affect the status
  */
 public record HealthReport(
         @JsonUnwrapped ClusterHealth cluster,
         List<Integer> slowBrokers,
-        List<Integer> awaitedBrokers,
+        List<Integer> awaitedBrokers, List<Shard> offlineShards,
         List<RefusedProducer> refusedProducers,
         ControllerHealth controllers) {
+
+    public record Shard(int brokerId, int shardIndex, long replicaCount) {
+        @Override
+        public String toString() {
+            return "shard %d of broker %d with %d replicas".formatted(shardIndex, brokerId, replicaCount);
+        }
+    }
+
     public static HealthReport fetchReport(ConnectionOptions connection) {
         try {
             return ClusterView.queryCluster(
@@ -39,7 +48,7 @@ public record HealthReport(
                         ? Objects.requireNonNullElse(failure.getCause(), failure)
                         : failure);
         return new HealthReport(
-                cluster, List.of(), List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
+                cluster, List.of(), List.of(), List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
     }
 
     /** Adds the commands that end the waits of elections. {@code connectionArguments} are as a shell reads them. */
@@ -58,6 +67,12 @@ public record HealthReport(
         for (int brokerId : awaitedBrokers) {
             text.append("\n  epochlog broker declare-lost " + brokerId + " --accept-data-loss " + connectionArguments);
         }
+        if (!offlineShards.isEmpty()) {
+            text.append("\nThe broker's log names the directory of each offline shard. Repair or replace that disk, and restart the broker.");
+        }
+        if (offlineShards.stream().anyMatch(shard -> shard.replicaCount() > 0)) {
+            text.append("\nTo rebuild its replicas on the broker's other shards meanwhile, run:\n  epochlog cluster rebalance --execute ").append(connectionArguments);
+        }
         if (!controllers.movedBrokerIds().isEmpty()) {
             text.append(
                             "\nElections wait, because brokers have restarted on other hosts. Once their earlier processes are stopped, run:")
@@ -73,7 +88,7 @@ public record HealthReport(
     public String formatSummary() {
         return cluster.hasResult()
                 ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)
-                        + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
+                        + ClusterHealth.formatProblem("shards with a failed disk", offlineShards) + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
                         + "\n" + controllers.formatSummary()
                 : cluster.formatSummary();
     }

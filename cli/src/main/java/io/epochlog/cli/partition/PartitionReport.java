@@ -36,8 +36,7 @@ public record PartitionReport(
 
     /** {@code log} is null if the broker did not report one, and {@code error} then says why. */
     record Replica(
-            int brokerId,
-            Role role,
+            int brokerId, int shard, Role role,
             @Nullable Log log,
             @Nullable String error) {}
 
@@ -63,15 +62,13 @@ public record PartitionReport(
                 ReplicaState log = statesByBrokerId.get(brokerId);
                 replicas.add(
                         log == null
-                                ? new Replica(
-                                        brokerId,
+                                ? new Replica(brokerId, state.getShardIndex(brokerId),
                                         role,
                                         null,
                                         Objects.requireNonNullElse(
                                                 cluster.getFailure(brokerId),
-                                                "broker " + brokerId + " holds no replica"))
-                                : new Replica(
-                                        brokerId,
+                                                cluster.getBroker(brokerId).profile().isShardOnline(state.getShardIndex(brokerId)) ? "broker " + brokerId + " holds no replica" : "shard " + state.getShardIndex(brokerId) + " of broker " + brokerId + " is offline"))
+                                : new Replica(brokerId, state.getShardIndex(brokerId),
                                         role,
                                         new Log(
                                                 log.history(),
@@ -104,6 +101,9 @@ public record PartitionReport(
                 "role",
                 replica ->
                         replica.role().name().toLowerCase(java.util.Locale.ROOT).replace('_', ' '));
+        if (replicas.stream().anyMatch(replica -> replica.shard() > 0)) {
+            addRow(table, "shard", Replica::shard);
+        }
         List<Integer> epochs = replicas.stream()
                 .map(Replica::log)
                 .filter(Objects::nonNull)

@@ -1,5 +1,7 @@
 package io.epochlog.cli.reassignment;
 
+import java.util.stream.Stream;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.cli.common.ByteRateConverter;
 import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.Table;
@@ -24,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long remainingBytes, List<Move> partitions) {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** {@code unreachable} lists the added brokers that did not answer, for which the move is waiting. */
+    /** {@code changingShard} lists the brokers whose replica has yet to move to another shard. {@code unreachable} lists those and the added brokers that did not answer, for which the move is waiting. */
     public record Move(
             String topic,
             int partition,
             List<Integer> adding,
-            List<Integer> removing,
+            List<Integer> removing, List<Integer> changingShard,
             long remainingBytes,
             List<Integer> unreachable) {}
 
@@ -87,12 +89,12 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
     }
 
     String formatText() {
-        Table table = new Table("TOPIC", "PARTITION", "ADDING", "REMOVING", "TO-COPY");
+        Table table = new Table("TOPIC", "PARTITION", "ADDING", "REMOVING", "CHANGING-SHARD", "TO-COPY");
         partitions.forEach(move -> table.addRow(
                 move.topic(),
                 move.partition(),
                 move.adding(),
-                move.removing(),
+                move.removing(), move.changingShard(),
                 ByteRateConverter.formatBytes(move.remainingBytes())));
         return (partitions.isEmpty() ? "" : table + "\n\n") + formatSummary();
     }
@@ -130,8 +132,16 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
         cluster.fetchReplicas(topic, indexes).forEach((index, replicas) -> {
             PartitionReassignment reassignment = Objects.requireNonNull(reassignments.get(index));
             List<Integer> addedIds = reassignment.addingReplicas();
-            long remainingBytes = 0;
-            for (int brokerId : addedIds) {
+            PartitionState state = topic.partitions().get(index);
+            List<Integer> changingIds = state.targetReplicas().stream()
+                    .filter(brokerId -> state.getCombinedShardIndex(brokerId) != state.getTargetShardIndex(brokerId))
+                    .toList();
+            // A replica that has just changed its shard is outside the ISR.
+            List<Integer> copyingIds = state.targetReplicas().stream()
+                    .filter(brokerId -> state.findIsrMember(brokerId) == null && cluster.getBroker(brokerId).profile().shardCount() > 1)
+                    .toList();
+            long remainingBytes = changingIds.size() * findLargestSize(replicas);
+            for (int brokerId : Stream.concat(addedIds.stream(), copyingIds.stream()).distinct().filter(id -> !changingIds.contains(id)).toList()) {
                 ReplicaState replica = replicas.get(brokerId);
                 remainingBytes += findLargestSize(replicas) - (replica == null ? 0 : replica.sizeBytes());
             }
@@ -139,9 +149,7 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
                     topicName,
                     index,
                     addedIds,
-                    reassignment.removingReplicas(),
-                    remainingBytes,
-                    addedIds.stream()
+                    reassignment.removingReplicas(), changingIds, remainingBytes, Stream.concat(addedIds.stream(), changingIds.stream()).distinct()
                             .filter(brokerId -> cluster.getFailure(brokerId) != null)
                             .toList()));
         });

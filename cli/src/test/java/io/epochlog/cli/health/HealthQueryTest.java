@@ -1,5 +1,6 @@
 package io.epochlog.cli.health;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,20 @@ class HealthQueryTest {
         assertThat(report.formatSummary()).contains("brokers that elections wait for (1): 1");
         assertThat(report.formatWithCommands("--bootstrap-server host:2"))
                 .endsWith("\n  epochlog broker declare-lost 1 --accept-data-loss --bootstrap-server host:2");
+    }
+
+    @Test
+    void namesOfflineShardAndItsRemedy() {
+        cluster.shardCount = 3;
+        cluster.shardIndexes = List.of(2, 2, 2);
+        cluster.offlineShardIndexesByBroker = Map.of(3, List.of(2));
+
+        HealthReport report = new HealthQuery(cluster.connectView()).fetchReport(Duration.ofSeconds(1));
+
+        assertThat(report.formatWithCommands("--bootstrap-server host:2"))
+                .startsWith("degraded")
+                .contains("shards with a failed disk (1): shard 2 of broker 3 with 1 replicas", "restart the broker")
+                .endsWith("epochlog cluster rebalance --execute --bootstrap-server host:2");
     }
 
     @Test

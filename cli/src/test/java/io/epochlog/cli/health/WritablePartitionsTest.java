@@ -1,5 +1,6 @@
 package io.epochlog.cli.health;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.InMemoryCluster;
@@ -34,6 +35,20 @@ final class WritablePartitionsTest {
     void memberWithAFullDiskDoesNotMakeAStopSafe() {
         cluster.diskFullBrokerIds = List.of(2);
         assertThat(findStopProblem()).get().asString().contains("events-0 with 1 of min.insync.replicas=2");
+    }
+
+    @Test
+    void fullDiskOfAnotherShardDoesNotAffectMember() {
+        cluster.shardCount = 2;
+        cluster.shardIndexes = List.of(1, 1, 1);
+        cluster.diskFullBrokerIds = List.of(2);
+        cluster.fullShardIndexesByBroker = Map.of(2, List.of(0));
+        assertThat(findStopProblem()).isEmpty();
+        assertThat(fetchHealth().readOnlyPartitions()).isEmpty();
+
+        cluster.fullShardIndexesByBroker = Map.of(2, List.of(1));
+        assertThat(findStopProblem()).isPresent();
+        assertThat(fetchHealth().readOnlyPartitions()).containsExactly("events-0");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.operator;
 
+import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireTag;
@@ -71,6 +72,10 @@ public sealed interface OperatorRequest {
     /** Answered with {@code Success} once the reassignments have started. */
     @WireTag(21)
     record Decommission(int brokerId) implements OperatorRequest {}
+
+    /** Answered with {@code Success} once all the reassignments have started. See {@code ControllerRequest.ReassignShards}. */
+    @WireTag(720)
+    record ReassignShards(Map<PartitionId, Assignment> targetsByPartition) implements OperatorRequest {}
 
     /** Answered with {@code Success} once the cluster has the latest feature version. */
     @WireTag(50)
