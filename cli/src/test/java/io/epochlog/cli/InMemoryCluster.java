@@ -89,17 +89,18 @@ public final class InMemoryCluster implements OperatorTransport {
                         "events",
                         TopicConfig.DEFAULTS,
                         List.of(new PartitionState(
-                                List.of(1, 2, 3),
-                                List.of(),
-                                members.getFirst(),
-                                3,
-                                1,
-                                members.subList(0, 2),
-                                null,
-                                -1,
-                                -1,
-                                0,
-                                gaps.gaps()).withShardIndexes(shardIndexes))));
+                                        List.of(1, 2, 3),
+                                        List.of(),
+                                        members.getFirst(),
+                                        3,
+                                        1,
+                                        members.subList(0, 2),
+                                        null,
+                                        -1,
+                                        -1,
+                                        0,
+                                        gaps.gaps())
+                                .withShardIndexes(shardIndexes))));
             case OperatorRequest.DescribeReplicas _ ->
                 new OperatorResponse.Replicas(List.of(new ReplicaState(
                         new PartitionId(TOPIC_ID, 0),
@@ -111,7 +112,14 @@ public final class InMemoryCluster implements OperatorTransport {
                         42)));
             case OperatorRequest.DescribeControllers _ ->
                 new OperatorResponse.Controllers(
-                        100, List.of(100), List.of(), diskFullBrokerIds, false, declaredLostBrokerIds, movedBrokerIds, fullShardIndexesByBroker);
+                        100,
+                        List.of(100),
+                        List.of(),
+                        diskFullBrokerIds,
+                        false,
+                        declaredLostBrokerIds,
+                        movedBrokerIds,
+                        fullShardIndexesByBroker);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));
@@ -141,6 +149,12 @@ public final class InMemoryCluster implements OperatorTransport {
 
     private BrokerState describeBroker(BrokerIncarnation identity) {
         Endpoint endpoint = new Endpoint("host", identity.brokerId());
-        return new BrokerState(identity, new BrokerProfile(endpoint, endpoint, "", "machine").withShards(shardCount, offlineShardIndexesByBroker.getOrDefault(identity.brokerId(), List.of())), true, false);
+        return new BrokerState(
+                identity,
+                new BrokerProfile(endpoint, endpoint, "", "machine")
+                        .withShards(
+                                shardCount, offlineShardIndexesByBroker.getOrDefault(identity.brokerId(), List.of())),
+                true,
+                false);
     }
 }

@@ -39,12 +39,17 @@ class ShardAssignmentTest {
 
     @Test
     void decommissionKeepsTheShardsOfOtherReplicasAndAlignsTheNewOne() {
-        List<PartitionId> partitionIds = IntStream.range(0, 3).mapToObj(_ -> cluster.createPartition(1, 2, 3)).toList();
+        List<PartitionId> partitionIds = IntStream.range(0, 3)
+                .mapToObj(_ -> cluster.createPartition(1, 2, 3))
+                .toList();
         cluster.sendRequest(new ControllerRequest.Decommission(1));
         cluster.waitUntil(() -> countReplicasByShard(1).isEmpty());
         for (int index = 0; index < 3; index++) {
             PartitionState state = cluster.getPartition(partitionIds.get(index));
-            assertThat(state.replicas()).containsExactly(4, 2, 3).extracting(state::getShardIndex).containsOnly(index);
+            assertThat(state.replicas())
+                    .containsExactly(4, 2, 3)
+                    .extracting(state::getShardIndex)
+                    .containsOnly(index);
         }
         assertThat(cluster.getControllerCount("controller_shard_moves_total")).isZero();
     }
@@ -53,7 +58,8 @@ class ShardAssignmentTest {
     void lowerCountIsRefusedUntilTheHigherShardsAreEmpty() {
         PartitionId partitionId = cluster.createPartition(1, 2, 3);
         completeMove(partitionId, 0, 2, 0);
-        assertThatThrownBy(() -> restartBroker(2, 1)).hasMessageContaining("brokerId=2 has shard.count=2, but replicaCount=1 are on higher shards");
+        assertThatThrownBy(() -> restartBroker(2, 1))
+                .hasMessageContaining("brokerId=2 has shard.count=2, but replicaCount=1 are on higher shards");
 
         restartBroker(2, 1, 2);
         completeMove(partitionId, 0, 1, 0);
@@ -76,7 +82,8 @@ class ShardAssignmentTest {
         cluster.runForMs(2_000);
         assertThat(cluster.getImage().getHistory().isStable()).isFalse();
         assertThat(cluster.listIsrIds(partitionId)).containsExactly(1, 3);
-        cluster.waitUntil(() -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
+        cluster.waitUntil(
+                () -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
         assertThat(cluster.listIsrIds(partitionId)).isEqualTo(REPLICAS);
     }
 
@@ -86,17 +93,25 @@ class ShardAssignmentTest {
         for (int count = 0; count < 40; count++) {
             PartitionId partitionId = cluster.createPartition(1, 2, 3);
             PartitionState state = cluster.getPartition(partitionId);
-            targets.put(partitionId, Assignment.createFrom(REPLICAS, brokerId -> (state.getShardIndex(brokerId) + (brokerId == 2 ? 1 : 0)) % 3));
+            targets.put(
+                    partitionId,
+                    Assignment.createFrom(
+                            REPLICAS, brokerId -> (state.getShardIndex(brokerId) + (brokerId == 2 ? 1 : 0)) % 3));
         }
         cluster.getBroker(1).changesIsr = false;
         cluster.sendRequest(new ControllerRequest.ReassignShards(targets));
         cluster.runForMs(5_000);
-        assertThat(targets.keySet()).filteredOn(partitionId -> cluster.listIsrIds(partitionId).size() == 2).hasSize(16);
+        assertThat(targets.keySet())
+                .filteredOn(partitionId -> cluster.listIsrIds(partitionId).size() == 2)
+                .hasSize(16);
 
         cluster.getBroker(1).changesIsr = true;
         cluster.failOverController();
-        cluster.waitUntil(() -> targets.keySet().stream().allMatch(partitionId -> cluster.getPartition(partitionId).targetReplicas().isEmpty()));
-        targets.forEach((partitionId, target) -> assertThat(cluster.getPartition(partitionId).getShardIndex(2)).isEqualTo(target.getShardIndex(2)));
+        cluster.waitUntil(() -> targets.keySet().stream()
+                .allMatch(partitionId ->
+                        cluster.getPartition(partitionId).targetReplicas().isEmpty()));
+        targets.forEach((partitionId, target) ->
+                assertThat(cluster.getPartition(partitionId).getShardIndex(2)).isEqualTo(target.getShardIndex(2)));
     }
 
     @Test
@@ -107,7 +122,8 @@ class ShardAssignmentTest {
         cluster.waitUntil(() -> cluster.getPartition(partitionId).getShardIndex(2) == 2);
         cluster.sendRequest(new ControllerRequest.CancelReassignment(partitionId));
         cluster.getBroker(1).changesIsr = true;
-        cluster.waitUntil(() -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
+        cluster.waitUntil(
+                () -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
         assertThat(cluster.getPartition(partitionId).shardIndexes()).containsExactly(0, 2, 0);
     }
 
@@ -117,21 +133,27 @@ class ShardAssignmentTest {
         assertThat(requestMove(partitionId, 0, 1)).asString().contains("needs one shard for each replica");
         assertThat(requestMove(partitionId, 0, -1, 0)).asString().contains("names shardIndex=-1");
         assertThat(requestMove(partitionId, 0, 3, 0)).asString().contains("names shardIndex=3");
-        cluster.sendRequest(new ControllerRequest.AlterTopicSettings(partitionId.topicId(), Map.of("min.insync.replicas", "3"), List.of(), false));
+        cluster.sendRequest(new ControllerRequest.AlterTopicSettings(
+                partitionId.topicId(), Map.of("min.insync.replicas", "3"), List.of(), false));
         assertThat(requestMove(partitionId, 0, 1, 0)).asString().contains("would stop writes at min.insync.replicas=3");
 
         UUID offsetsId = cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 6);
-        assertThat(cluster.getImage().findTopic(offsetsId).partitions()).allMatch(state -> state.shardIndexes().isEmpty());
-        assertThat(requestMove(new PartitionId(offsetsId, 0), 0, 1, 0)).asString().contains("stays on shard 0");
+        assertThat(cluster.getImage().findTopic(offsetsId).partitions())
+                .allMatch(state -> state.shardIndexes().isEmpty());
+        assertThat(requestMove(new PartitionId(offsetsId, 0), 0, 1, 0))
+                .asString()
+                .contains("stays on shard 0");
     }
 
     private ControllerReply requestMove(PartitionId partitionId, Integer... shardIndexes) {
-        return cluster.sendRequest(new ControllerRequest.ReassignShards(Map.of(partitionId, new Assignment(REPLICAS, List.of(shardIndexes)))));
+        return cluster.sendRequest(new ControllerRequest.ReassignShards(
+                Map.of(partitionId, new Assignment(REPLICAS, List.of(shardIndexes)))));
     }
 
     private void completeMove(PartitionId partitionId, Integer... shardIndexes) {
         requestMove(partitionId, shardIndexes);
-        cluster.waitUntil(() -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
+        cluster.waitUntil(
+                () -> cluster.getPartition(partitionId).targetReplicas().isEmpty());
         assertThat(cluster.getPartition(partitionId).shardIndexes()).containsExactly(shardIndexes);
     }
 
@@ -145,7 +167,9 @@ class ShardAssignmentTest {
     /** {@code storeNumbers} identify the stores of the shards from 1 on. */
     private void restartBroker(int brokerId, int... storeNumbers) {
         cluster.killBrokers(brokerId);
-        cluster.getBroker(brokerId).furtherDirectoryIds = IntStream.of(storeNumbers).mapToObj(number -> new UUID(brokerId, number)).toList();
+        cluster.getBroker(brokerId).furtherDirectoryIds = IntStream.of(storeNumbers)
+                .mapToObj(number -> new UUID(brokerId, number))
+                .toList();
         cluster.startBrokers(brokerId);
     }
 }

@@ -43,7 +43,7 @@ public final class TestBroker implements BrokerDiskStatus {
     public UUID clusterId;
     public UUID directoryId;
     public WalPosition walPosition = new WalPosition(0, 0);
-    
+
     /** One for each shard above 0, from the next start. */
     public List<UUID> furtherDirectoryIds = List.of();
 
@@ -83,7 +83,8 @@ public final class TestBroker implements BrokerDiskStatus {
         client = new ControllerClient(
                 runtime,
                 cluster.voters,
-                new BrokerProfile(endpoint, endpoint, "", "host" + node.getNodeId()).withShards(1 + furtherDirectoryIds.size(), List.of()),
+                new BrokerProfile(endpoint, endpoint, "", "host" + node.getNodeId())
+                        .withShards(1 + furtherDirectoryIds.size(), List.of()),
                 ControllerClientSettings.DEFAULTS,
                 this);
         updates.clear();
@@ -102,25 +103,27 @@ public final class TestBroker implements BrokerDiskStatus {
 
     void registerIncarnation() {
         Map<Integer, DiskReport> reports = new HashMap<>();
- reports.put(0, new DiskReport(
-                                clusterId,
-                                directoryId,
-                                walPosition,
-                                metadataIndex,
-                                false,
-                                damagedPartitions,
-                                List.copyOf(provenProcessIds),
-                                null));
- for (UUID furtherId : furtherDirectoryIds) {
- reports.put(reports.size(), new DiskReport(clusterId, furtherId, walPosition, metadataIndex, false, List.of()));
-}
- client.register(reports,
-                () -> {
-                    clusterId = client.getImage().getClusterId();
-                    walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);
-                    damagedPartitions = List.of();
-                    sendProposals();
-                });
+        reports.put(
+                0,
+                new DiskReport(
+                        clusterId,
+                        directoryId,
+                        walPosition,
+                        metadataIndex,
+                        false,
+                        damagedPartitions,
+                        List.copyOf(provenProcessIds),
+                        null));
+        for (UUID furtherId : furtherDirectoryIds) {
+            reports.put(
+                    reports.size(), new DiskReport(clusterId, furtherId, walPosition, metadataIndex, false, List.of()));
+        }
+        client.register(reports, () -> {
+            clusterId = client.getImage().getClusterId();
+            walPosition = new WalPosition(getIdentity().incarnation(), walPosition.sequence() + 1);
+            damagedPartitions = List.of();
+            sendProposals();
+        });
     }
 
     public void wipeDisk() {

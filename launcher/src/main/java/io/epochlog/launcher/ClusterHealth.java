@@ -1,6 +1,5 @@
 package io.epochlog.launcher;
 
-import java.util.function.BiPredicate;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -97,7 +97,11 @@ public record ClusterHealth(
     }
 
     /** {@code isOnFullShard} selects the replicas of {@code diskFullBrokers} that do not count as in sync. */
-    public static ClusterHealth evaluateHealth(ClusterMetadata metadata, List<Integer> diskFullBrokers, BiPredicate<TopicPartition, Integer> isOnFullShard, Set<TopicPartition> refusingPartitions) {
+    public static ClusterHealth evaluateHealth(
+            ClusterMetadata metadata,
+            List<Integer> diskFullBrokers,
+            BiPredicate<TopicPartition, Integer> isOnFullShard,
+            Set<TopicPartition> refusingPartitions) {
         List<Integer> liveBrokers =
                 metadata.liveBrokers().stream().map(Node::id).sorted().toList();
         Set<Integer> liveBrokerSet = new HashSet<>(liveBrokers);
@@ -117,7 +121,10 @@ public record ClusterHealth(
                         .filter(id -> !liveBrokerSet.contains(id))
                         .forEach(missingBrokers::add);
                 long writableIsrSize = partition.isr().stream()
-                        .filter(node -> liveBrokerSet.contains(node.id()) && !(diskFullBrokers.contains(node.id()) && isOnFullShard.test(new TopicPartition(topic.name(), partition.partition()), node.id())))
+                        .filter(node -> liveBrokerSet.contains(node.id())
+                                && !(diskFullBrokers.contains(node.id())
+                                        && isOnFullShard.test(
+                                                new TopicPartition(topic.name(), partition.partition()), node.id())))
                         .count();
                 String name = topic.name() + "-" + partition.partition();
                 if (partition.leader() == null

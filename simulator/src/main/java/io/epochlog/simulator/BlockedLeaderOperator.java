@@ -40,7 +40,7 @@ record BlockedLeaderOperator(SimulatedCluster cluster, int faultyBrokerId) {
         if (isBlocked(partitionId)) {
             cluster.getTimeline().recordEvent(partitionId, "emptying the blocked leader=" + faultyBrokerId);
             getNode().kill();
- cluster.getDisk(faultyBrokerId, partitionId).wipe();
+            cluster.getDisk(faultyBrokerId, partitionId).wipe();
             cluster.startNode(faultyBrokerId);
         }
     }

@@ -44,7 +44,7 @@ final class FaultInjector {
     private final OfflinePartitionOperator offlinePartitionOperator;
     private final ReplicaDamage replicaDamage;
     private final StoreFaults storeFaults;
- private final List<FaultKind> kinds;
+    private final List<FaultKind> kinds;
     private final int meanGapMs;
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> diskSnapshots = new HashMap<>();
     private final int faultyControllerId;
@@ -68,7 +68,7 @@ final class FaultInjector {
         this.topic = topic;
         this.kinds = kinds;
         replicaDamage = new ReplicaDamage(cluster, kinds);
- storeFaults = new StoreFaults(cluster);
+        storeFaults = new StoreFaults(cluster);
         simulation = cluster.getSimulation();
         network = simulation.getNetwork();
         random = simulation.getRandom();
@@ -180,12 +180,7 @@ final class FaultInjector {
                         .forEach(id -> simulation.getNode(id).kill());
             case UNDETECTED_ROLLBACKS -> node.reboot();
             case CRASH_AT_FILE_OPERATION -> storeFaults.pickDisk(node).crashAfterOperations(random.nextInt(30));
-            case PAUSE -> {
-                if (node.getShardCount() == 1 || !storeFaults.tryStallShard(node, drawDurationMs())) {
-                    node.pause();
-                    repairLater(node::resume);
-                }
-            }
+            case PAUSE -> pauseNodeOrShard(node);
             case SLOW_DISK -> node.stallLoops(pickElement(NodeSettings.DISK_THREAD_PREFIXES), drawDurationMs());
             case CPU_SATURATION -> {
                 SimulatedBroker broker = cluster.findBroker(nodeId);
@@ -199,12 +194,7 @@ final class FaultInjector {
                     scheduleFault(drawDurationMs() + drawDurationMs(), () -> storeFaults.repairDisks(node));
                 }
             }
-            case FULL_DISK -> {
-                for (SimulatedDisk disk : storeFaults.pickDisks(node)) {
-                    disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(100_000));
-                    repairLater(() -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
-                }
-            }
+            case FULL_DISK -> fillDisks(node);
             case ONE_WAY_PARTITION -> blockLinks(nodeId, List.of(peerId), false);
             case ISOLATION ->
                 blockLinks(
@@ -236,7 +226,7 @@ final class FaultInjector {
             case LOST_MANIFEST -> new FileFaults(cluster, node, storeFaults.pickDisk(node)).deleteManifest();
             case EMPTIED_DISK -> {
                 node.losePower();
- storeFaults.pickDisks(node).forEach(SimulatedDisk::wipe);
+                storeFaults.pickDisks(node).forEach(SimulatedDisk::wipe);
             }
             case ROLLED_BACK_DISK -> storeFaults.pickDisks(node).forEach(disk -> rollBackDisk(node, disk));
             case BIT_FLIP -> {
@@ -253,6 +243,20 @@ final class FaultInjector {
             case CONTROLLER_RESTORE -> restoreOperator.injectFault();
             case TOPIC_CHANGE -> operator.changeTopics();
             case FORCED_ELECTION -> new ForcedElectionFault(cluster, operator, pickPartitionId(), () -> active).start();
+        }
+    }
+
+    private void pauseNodeOrShard(SimulatedNode node) {
+        if (node.getShardCount() == 1 || !storeFaults.tryStallShard(node, drawDurationMs())) {
+            node.pause();
+            repairLater(node::resume);
+        }
+    }
+
+    private void fillDisks(SimulatedNode node) {
+        for (SimulatedDisk disk : storeFaults.pickDisks(node)) {
+            disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(100_000));
+            repairLater(() -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
         }
     }
 
@@ -277,8 +281,8 @@ final class FaultInjector {
     }
 
     private void restartNode(int nodeId) {
- storeFaults.changeDisks(simulation.getNode(nodeId));
- cluster.startNode(nodeId);
+        storeFaults.changeDisks(simulation.getNode(nodeId));
+        cluster.startNode(nodeId);
         if (kinds.contains(FaultKind.CRASH_AT_FILE_OPERATION) && random.nextInt(4) == 0) {
             storeFaults.pickDisk(simulation.getNode(nodeId)).crashAfterOperations(random.nextInt(30));
         }
@@ -428,7 +432,8 @@ final class FaultInjector {
     }
 
     private void restoreDisk(SimulatedNode node, SimulatedDisk disk, SimulatedDisk.Snapshot snapshot) {
-        cluster.getTimeline().recordEvent(null, "restoring disk=" + node.listDisks().indexOf(disk) + " of node=" + node.getNodeId());
+        cluster.getTimeline()
+                .recordEvent(null, "restoring disk=" + node.listDisks().indexOf(disk) + " of node=" + node.getNodeId());
         this.<Runnable>pickElement(List.of(node::losePower, node::kill, node::moveToOtherHost))
                 .run();
         disk.restoreSnapshot(snapshot);
@@ -438,8 +443,9 @@ final class FaultInjector {
         List<Integer> brokerIds = new ArrayList<>(cluster.getBrokerIds());
         Collections.shuffle(brokerIds, random);
         PartitionId partitionId = pickPartitionId();
-        
- ControllerRequest request = random.nextInt(4) == 0 ? new ControllerRequest.CancelReassignment(partitionId)
+
+        ControllerRequest request = random.nextInt(4) == 0
+                ? new ControllerRequest.CancelReassignment(partitionId)
                 : new ControllerRequest.Reassign(partitionId, List.copyOf(brokerIds.subList(0, 3)));
         cluster.sendRequest(
                 pickElement(brokerIds),

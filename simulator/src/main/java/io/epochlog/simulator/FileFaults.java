@@ -22,7 +22,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node, SimulatedDisk di
         if (cluster.findBroker(node.getNodeId()) == null) {
             return;
         }
-        
+
         List<String> paths = new ArrayList<>(List.of("logs", "manifest.1"));
         disk.listFiles("wal/").stream().filter(path -> path.endsWith(".wal")).forEach(paths::add);
         disk.listDirectory("logs").stream().limit(1).forEach(name -> paths.add("logs/" + name));
@@ -70,8 +70,7 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node, SimulatedDisk di
             if (node.isRunning() && broker.equals(cluster.findBroker(node.getNodeId()))) {
                 scheduleCopyStep(
                         broker,
-                        backup.replaceFiles(
-                                disk.captureSnapshot(), path -> stepByPath.applyAsInt(path) == step),
+                        backup.replaceFiles(disk.captureSnapshot(), path -> stepByPath.applyAsInt(path) == step),
                         step + 1,
                         stepByPath,
                         callback);
@@ -87,7 +86,11 @@ record FileFaults(SimulatedCluster cluster, SimulatedNode node, SimulatedDisk di
 
     private String pickPath(String action, List<String> paths) {
         String path = paths.get(cluster.getSimulation().getRandom().nextInt(paths.size()));
-        cluster.getTimeline().recordEvent(null, action + " path=" + path + " on disk=" + node.listDisks().indexOf(disk) + " of node=" + node.getNodeId());
+        cluster.getTimeline()
+                .recordEvent(
+                        null,
+                        action + " path=" + path + " on disk="
+                                + node.listDisks().indexOf(disk) + " of node=" + node.getNodeId());
         return path;
     }
 }

@@ -11,7 +11,6 @@ import io.epochlog.simulator.client.ClientActor;
 import io.epochlog.simulator.client.RetriedAppend;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedCluster;
-import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
@@ -92,7 +91,10 @@ final class PartialFailureCheck {
                 .limit(1)
                 .toList();
         for (int addedId : addedIds) {
-            simulation.getNode(addedId).listDisks().forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + 200_000));
+            simulation
+                    .getNode(addedId)
+                    .listDisks()
+                    .forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + 200_000));
             checkClientProgress(500);
             cluster.sendRequest(
                     replicas.getFirst(),
@@ -108,7 +110,10 @@ final class PartialFailureCheck {
                     || addedIds.stream().anyMatch(id -> getState(partitionId).findIsrMember(id) != null);
         });
         for (int addedId : addedIds) {
-            simulation.getNode(addedId).listDisks().forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+            simulation
+                    .getNode(addedId)
+                    .listDisks()
+                    .forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
             cluster.startNode(addedId);
         }
         checkClientProgress(0);

@@ -94,8 +94,9 @@ final class ReplicaDamage {
     /** Injects read errors that a running broker must not take for damage. */
     void failNextReads(int nodeId) {
         if (cluster.findBroker(nodeId) != null) {
-            ReadFaults faults =
-                    new StoreFaults(cluster).pickDisk(cluster.getSimulation().getNode(nodeId)).getReadFaults();
+            ReadFaults faults = new StoreFaults(cluster)
+                    .pickDisk(cluster.getSimulation().getNode(nodeId))
+                    .getReadFaults();
             faults.failNextReads(random.nextInt(3));
             faults.failNextOpens(random.nextInt(10));
         }

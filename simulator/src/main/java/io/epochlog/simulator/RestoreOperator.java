@@ -180,10 +180,7 @@ final class RestoreOperator {
         int brokerId = pickBrokerId();
         attempt = cluster.startRecovery(
                 recoveringId,
-                isConfirmationOverdue()
-                                && cluster.hasLostSyncedData(brokerId)
-                        ? Set.of(brokerId)
-                        : Set.of(),
+                isConfirmationOverdue() && cluster.hasLostSyncedData(brokerId) ? Set.of(brokerId) : Set.of(),
                 QUERY_TIMEOUT_MS);
     }
 
@@ -220,8 +217,7 @@ final class RestoreOperator {
     private boolean isConfirmationOverdue() {
         return simulation.getNowMs() - CONFIRMATION_TIMEOUT_MS > faultsEndMs
                 && cluster.getCount("controller_forced_elections_total") > 0
-                && cluster.getBrokerIds().stream()
-                        .anyMatch(cluster::hasLostSyncedData);
+                && cluster.getBrokerIds().stream().anyMatch(cluster::hasLostSyncedData);
     }
 
     private void checkUsers(MetadataImage image) {

@@ -6,7 +6,11 @@ import java.util.List;
 
 /** What a seed draws before its run starts. */
 public record SeedProfile(
-        List<FaultKind> kinds, int initialFeatureVersion, boolean withTransactions, boolean withTiering, boolean withShards) {
+        List<FaultKind> kinds,
+        int initialFeatureVersion,
+        boolean withTransactions,
+        boolean withTiering,
+        boolean withShards) {
     public boolean hasFaults(FaultKind... requiredKinds) {
         return kinds.containsAll(List.of(requiredKinds));
     }

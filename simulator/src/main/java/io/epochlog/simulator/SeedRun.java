@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeedRun {
     private static final long RECOVERY_TIMEOUT_MS = 30_000;
     static final long P5_LIMIT_MS = 5_000;
-    
+
     private static final long SHARD_SEED_SALT = 0x5348415244L;
 
     private final Simulation simulation;
@@ -80,7 +80,8 @@ public final class SeedRun {
         RandomGenerator shardRandom = new SplittableRandom(seed ^ SHARD_SEED_SALT);
         if (shardRandom.nextBoolean()) {
             cluster.getBrokerIds()
-                    .forEach(brokerId -> cluster.addShards(brokerId, shardRandom.nextInt(1, StoreFaults.MAX_SHARD_COUNT + 1)));
+                    .forEach(brokerId ->
+                            cluster.addShards(brokerId, shardRandom.nextInt(1, StoreFaults.MAX_SHARD_COUNT + 1)));
         }
     }
 
@@ -99,7 +100,11 @@ public final class SeedRun {
     public static SeedProfile drawProfile(long seed) {
         SeedRun run = new SeedRun(seed);
         return new SeedProfile(
-                run.kinds, run.variant.initialFeatureVersion(), run.withTransactions, run.tiering != null, run.cluster.hasShards());
+                run.kinds,
+                run.variant.initialFeatureVersion(),
+                run.withTransactions,
+                run.tiering != null,
+                run.cluster.hasShards());
     }
 
     private void runPhases() {
@@ -117,7 +122,13 @@ public final class SeedRun {
         cluster.getTimeline()
                 .recordEvent(
                         null,
-                        "faults=" + kinds + " topic=" + topic.config() + " " + variant + " controllers=" + layout + " shards=" + cluster.getBrokerIds().stream().map(brokerId -> simulation.getNode(brokerId).getShardCount()).toList());
+                        "faults=" + kinds + " topic=" + topic.config() + " " + variant + " controllers=" + layout
+                                + " shards="
+                                + cluster.getBrokerIds().stream()
+                                        .map(brokerId ->
+                                                simulation.getNode(brokerId).getShardCount())
+                                        .toList());
+        new StoreFaults(cluster).spreadReplicas(topic);
         if (withTransactions) {
             actors.addAll(TransactionWorkload.startActors(cluster, topic, checker));
         }
@@ -347,6 +358,6 @@ public final class SeedRun {
         counts.put(variant.getCounterName(cluster.getImage().getFeatureVersion()), 1L);
         counts.put("runs_with_controllers_" + layout.name().toLowerCase(Locale.ROOT), 1L);
         counts.put(cluster.hasShards() ? "runs_with_shards" : "runs_without_shards", 1L);
- return counts;
+        return counts;
     }
 }

@@ -1,17 +1,19 @@
 package io.epochlog.simulator;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -23,6 +25,9 @@ import java.util.stream.IntStream;
  */
 record StoreFaults(SimulatedCluster cluster) {
     static final int MAX_SHARD_COUNT = 4;
+
+    private static final long REQUEST_DURATION_MS = 100;
+    private static final long MOVE_TIMEOUT_MS = 30_000;
 
     /** Prefers the shards that hold replicas, of which a seed has few. */
     SimulatedDisk pickDisk(SimulatedNode node) {
@@ -36,7 +41,8 @@ record StoreFaults(SimulatedCluster cluster) {
 
     /** Returns all disks, or only those of the shards above 0. */
     List<SimulatedDisk> pickAllOrFurtherDisks(SimulatedNode node) {
-        return node.listDisks().subList(node.getShardCount() > 1 && getRandom().nextInt(3) > 0 ? 1 : 0, node.getShardCount());
+        return node.listDisks()
+                .subList(node.getShardCount() > 1 && getRandom().nextInt(3) > 0 ? 1 : 0, node.getShardCount());
     }
 
     /** Stops the process. Above shard 0, the disk often stays unusable: the result is then true, until {@link #repairDisks}. */
@@ -46,7 +52,8 @@ record StoreFaults(SimulatedCluster cluster) {
         if (shardIndex == 0 || getRandom().nextInt(3) == 0) {
             return false;
         }
-        cluster.getTimeline().recordEvent(null, "shard=" + shardIndex + " of broker=" + node.getNodeId() + " stays offline");
+        cluster.getTimeline()
+                .recordEvent(null, "shard=" + shardIndex + " of broker=" + node.getNodeId() + " stays offline");
         cluster.setOfflineShards(node.getNodeId(), List.of(shardIndex));
         return true;
     }
@@ -81,7 +88,18 @@ record StoreFaults(SimulatedCluster cluster) {
             cluster.addShards(node.getNodeId(), shardCount + 1);
         } else {
             int shardIndex = getRandom().nextInt(shardCount);
-            cluster.swapStores(node.getNodeId(), shardIndex, (shardIndex + getRandom().nextInt(1, shardCount)) % shardCount);
+            cluster.swapStores(
+                    node.getNodeId(), shardIndex, (shardIndex + getRandom().nextInt(1, shardCount)) % shardCount);
+        }
+    }
+
+    /** The placement fills shard 0 first, and a seed has too few partitions to reach the others. */
+    void spreadReplicas(Topic topic) {
+        if (cluster.hasShards() && cluster.getImage().getFeatureVersion() >= FeatureVersion.V4) {
+            IntStream.range(0, topic.partitions().size())
+                    .forEach(index -> moveReplicas(new PartitionId(topic.id(), index)));
+            cluster.getSimulation().runForMs(REQUEST_DURATION_MS);
+            cluster.getSimulation().runUntil(cluster::isHealthy, MOVE_TIMEOUT_MS);
         }
     }
 
@@ -93,10 +111,12 @@ record StoreFaults(SimulatedCluster cluster) {
         }
         List<Integer> shuffledBrokerIds = new ArrayList<>(cluster.getBrokerIds());
         Collections.shuffle(shuffledBrokerIds, getRandom());
-        Assignment target = Assignment.createFrom(getRandom().nextInt(4) == 0 ? List.copyOf(shuffledBrokerIds.subList(0, 3)) : state.getFinalReplicas(), brokerId -> {
-            BrokerState broker = cluster.getImage().findBroker(brokerId);
-            return broker == null ? 0 : pickElement(broker.profile().listOnlineShardIndexes());
-        });
+        Assignment target = Assignment.createFrom(
+                getRandom().nextInt(4) == 0 ? List.copyOf(shuffledBrokerIds.subList(0, 3)) : state.getFinalReplicas(),
+                brokerId -> {
+                    BrokerState broker = cluster.getImage().findBroker(brokerId);
+                    return broker == null ? 0 : pickElement(broker.profile().listOnlineShardIndexes());
+                });
         cluster.sendRequest(
                 shuffledBrokerIds.getLast(),
                 new ControllerRequest.ReassignShards(Map.of(partitionId, target)),
@@ -112,7 +132,10 @@ record StoreFaults(SimulatedCluster cluster) {
                 .flatMap(topic -> topic.partitions().stream())
                 .mapToInt(state -> state.getShardIndex(node.getNodeId()))
                 .filter(shardIndex -> shardIndex >= 0);
-        return pickElement(IntStream.concat(usedIndexes, IntStream.of(getRandom().nextInt(node.getShardCount()))).boxed().toList());
+        return pickElement(
+                IntStream.concat(usedIndexes, IntStream.of(getRandom().nextInt(node.getShardCount())))
+                        .boxed()
+                        .toList());
     }
 
     private int pickElement(List<Integer> elements) {

@@ -1,12 +1,12 @@
 package io.epochlog.simulator;
 
-import java.util.LinkedHashMap;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +29,7 @@ final class UndetectedRollbacks {
     private final RandomGenerator random;
     private final List<Integer> staleBrokerIds;
     private final Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = new LinkedHashMap<>();
- private final Map<Integer, List<Integer>> diskIndexesByNodeId = new TreeMap<>();
+    private final Map<Integer, List<Integer>> diskIndexesByNodeId = new TreeMap<>();
 
     UndetectedRollbacks(SimulatedCluster cluster, RestoreOperator restoreOperator, int faultyBrokerId) {
         this.cluster = cluster;
@@ -47,14 +47,15 @@ final class UndetectedRollbacks {
                 && random.nextInt(3) > 0;
         if (restoresControllers) {
             captureSnapshot(staleBrokerIds.getFirst());
- // The lost metadata removes this broker from the ISRs.
+            // The lost metadata removes this broker from the ISRs.
             cluster.getControllerIds().forEach(this::captureSnapshot);
             simulation.getNode(staleBrokerIds.getLast()).kill();
             simulation.scheduleMs(20, () -> isolateBroker(staleBrokerIds.getLast(), cluster.listNodeIds()));
             simulation.scheduleMs(LOST_INTERVAL_MS - 1, restoreOperator::recordRestore);
         } else {
             // Shard 0 can keep its records and its proof, which say nothing about the other stores.
-            staleBrokerIds.forEach(brokerId -> captureSnapshot(brokerId, new StoreFaults(cluster).pickAllOrFurtherDisks(simulation.getNode(brokerId))));
+            staleBrokerIds.forEach(brokerId -> captureSnapshot(
+                    brokerId, new StoreFaults(cluster).pickAllOrFurtherDisks(simulation.getNode(brokerId))));
             staleBrokerIds.forEach(brokerId -> isolateBroker(brokerId, cluster.getControllerIds()));
         }
         simulation.scheduleMs(LOST_INTERVAL_MS, this::restoreSnapshots);
@@ -69,7 +70,11 @@ final class UndetectedRollbacks {
 
     private void captureSnapshot(int nodeId, List<SimulatedDisk> disks) {
         disks.forEach(disk -> snapshots.put(disk, disk.captureSnapshot()));
-        diskIndexesByNodeId.put(nodeId, disks.stream().map(simulation.getNode(nodeId).listDisks()::indexOf).toList());
+        diskIndexesByNodeId.put(
+                nodeId,
+                disks.stream()
+                        .map(simulation.getNode(nodeId).listDisks()::indexOf)
+                        .toList());
     }
 
     private void restoreSnapshots() {
@@ -78,8 +83,7 @@ final class UndetectedRollbacks {
         cluster.listNodeIds().stream()
                 .map(simulation::getNode)
                 .forEach(losesPower ? SimulatedNode::losePower : SimulatedNode::kill);
-        snapshots.forEach(
-                SimulatedDisk::restoreBlockSnapshot);
+        snapshots.forEach(SimulatedDisk::restoreBlockSnapshot);
         network.unblockAllLinks();
         cluster.getBrokerIds().stream()
                 .filter(brokerId -> !staleBrokerIds.contains(brokerId))

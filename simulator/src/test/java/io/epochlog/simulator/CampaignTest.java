@@ -20,7 +20,9 @@ final class CampaignTest {
                         "runs_from_feature_version_2_to_4",
                         "runs_from_feature_version_3_to_3",
                         "runs_from_feature_version_3_to_4",
-                        "runs_from_feature_version_4_to_4", "runs_with_shards", "runs_without_shards");
+                        "runs_from_feature_version_4_to_4",
+                        "runs_with_shards",
+                        "runs_without_shards");
     }
 
     @Test

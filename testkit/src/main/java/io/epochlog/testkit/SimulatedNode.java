@@ -1,6 +1,5 @@
 package io.epochlog.testkit;
 
-import java.util.Collections;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.disk.ProofDirectory;
 import io.epochlog.runtime.disk.ProofFile;
@@ -9,6 +8,7 @@ import io.epochlog.runtime.network.ExitReport;
 import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

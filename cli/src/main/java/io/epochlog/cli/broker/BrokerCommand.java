@@ -42,7 +42,9 @@ public final class BrokerCommand {
             boolean slow,
             String address,
             String rack,
-            String machine, int shardCount, List<Integer> offlineShards,
+            String machine,
+            int shardCount,
+            List<Integer> offlineShards,
             @Nullable String release) {
         static BrokerRow describeBroker(ClusterView cluster, BrokerState broker, boolean slow) {
             BrokerProfile profile = broker.profile();
@@ -54,7 +56,9 @@ public final class BrokerCommand {
                     slow,
                     OperatorClient.formatAddress(profile.kafkaEndpoint()),
                     profile.rack(),
-                    profile.machine(), profile.shardCount(), profile.offlineShardIndexes(),
+                    profile.machine(),
+                    profile.shardCount(),
+                    profile.offlineShardIndexes(),
                     cluster.askBroker(broker.identity().brokerId(), new OperatorRequest.DescribeRelease())
                                     instanceof OperatorResponse.Release(String version)
                             ? version
@@ -104,7 +108,8 @@ public final class BrokerCommand {
                     row.formatState(),
                     row.address(),
                     row.rack(),
-                    row.machine(), row.formatShards(),
+                    row.machine(),
+                    row.formatShards(),
                     row.release()));
             output.print(rows, () -> table);
         }

@@ -10,11 +10,8 @@ import io.epochlog.controller.common.ControllerSettings;
 import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,7 +21,8 @@ import picocli.CommandLine.Spec;
 /** Previews a {@link RebalancePlan}, or starts its reassignments. They continue if the command is interrupted. */
 @Command(
         name = "rebalance",
-        description = "Even out replicas and leaders among the live brokers and their shards. Only previews without --execute.")
+        description =
+                "Even out replicas and leaders among the live brokers and their shards. Only previews without --execute.")
 public final class ClusterRebalanceCommand extends AdminCommand {
     @Spec
     CommandSpec command;
@@ -49,13 +47,17 @@ public final class ClusterRebalanceCommand extends AdminCommand {
             description = "Brokers that each broker may share partitions with. Default: ${DEFAULT-VALUE}.")
     int peerLimit = ControllerSettings.DEFAULTS.peerLimit();
 
-    @Option(names = "--shard-limit", paramLabel = "ID=COUNT", split = ",", description = "Use only the first COUNT shards of a broker, so that its shard.count can be lowered.")
+    @Option(
+            names = "--shard-limit",
+            paramLabel = "ID=COUNT",
+            split = ",",
+            description = "Use only the first COUNT shards of a broker, so that its shard.count can be lowered.")
     Map<Integer, Integer> shardLimitsByBrokerId = new HashMap<>();
 
     @Override
     protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
-        RebalancePlan plan =
-                ClusterView.queryCluster(connection, cluster -> RebalancePlan.createPlan(cluster, peerLimit, shardLimitsByBrokerId));
+        RebalancePlan plan = ClusterView.queryCluster(
+                connection, cluster -> RebalancePlan.createPlan(cluster, peerLimit, shardLimitsByBrokerId));
         output.print(plan, plan::formatText);
         if (plan.partitions().isEmpty()) {
             return;

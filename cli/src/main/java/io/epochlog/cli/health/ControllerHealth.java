@@ -1,14 +1,14 @@
 package io.epochlog.cli.health;
 
-import io.epochlog.metadata.PartitionState;
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.metadata.PartitionState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,8 @@ public record ControllerHealth(
         List<Integer> controllerIds,
         List<Integer> failedIds,
         @JsonIgnore List<Integer> diskFullBrokerIds,
-        @JsonIgnore Map<Integer, List<Integer>> fullShardIndexesByBroker, @JsonIgnore List<Integer> declaredLostBrokerIds,
+        @JsonIgnore Map<Integer, List<Integer>> fullShardIndexesByBroker,
+        @JsonIgnore List<Integer> declaredLostBrokerIds,
         List<Integer> movedBrokerIds,
         @Nullable String error) {
     /** Longer than a controller failover. */
@@ -41,7 +42,8 @@ public record ControllerHealth(
                     quorum.activeId(),
                     quorum.controllerIds(),
                     quorum.failedIds(),
-                    quorum.diskFullBrokerIds(), quorum.fullShardIndexesByBroker(),
+                    quorum.diskFullBrokerIds(),
+                    quorum.fullShardIndexesByBroker(),
                     quorum.declaredLostBrokerIds(),
                     quorum.movedBrokerIds(),
                     null);
@@ -56,7 +58,10 @@ public record ControllerHealth(
 
     /** Returns whether the broker's replica of {@code partition} is on a full disk. */
     public boolean isDiskFull(PartitionState partition, int brokerId) {
-        return diskFullBrokerIds.contains(brokerId) && fullShardIndexesByBroker.getOrDefault(brokerId, List.of(0)).contains(partition.getShardIndex(brokerId));
+        return diskFullBrokerIds.contains(brokerId)
+                && fullShardIndexesByBroker
+                        .getOrDefault(brokerId, List.of(0))
+                        .contains(partition.getShardIndex(brokerId));
     }
 
     public boolean hasFailure() {

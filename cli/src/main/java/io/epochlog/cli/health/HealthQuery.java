@@ -1,6 +1,5 @@
 package io.epochlog.cli.health;
 
-import java.util.Map;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -35,7 +35,7 @@ public final class HealthQuery {
 
     private final Set<TopicPartition> refusingPartitions = new HashSet<>();
     private final Set<Map.Entry<TopicPartition, Integer>> fullReplicas = new HashSet<>();
- private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
+    private final Set<Integer> awaitedBrokerIds = new TreeSet<>();
 
     public HealthQuery(ClusterView view) {
         this.view = view;
@@ -59,12 +59,19 @@ public final class HealthQuery {
                         .toList());
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
         controllers.declaredLostBrokerIds().forEach(awaitedBrokerIds::remove);
-        ClusterHealth cluster =
-                ClusterHealth.evaluateHealth(metadata, controllers.diskFullBrokerIds(), (partition, brokerId) -> fullReplicas.contains(Map.entry(partition, brokerId)), refusingPartitions);
+        ClusterHealth cluster = ClusterHealth.evaluateHealth(
+                metadata,
+                controllers.diskFullBrokerIds(),
+                (partition, brokerId) -> fullReplicas.contains(Map.entry(partition, brokerId)),
+                refusingPartitions);
         List<Integer> slowBrokerIds =
                 cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
         List<HealthReport.Shard> offlineShards = listOfflineShards(writable.getRemainingTopics());
-        return new HealthReport(controllers.hasFailure() || !offlineShards.isEmpty() ? cluster.markDegraded() : cluster, slowBrokerIds, List.copyOf(awaitedBrokerIds), offlineShards,
+        return new HealthReport(
+                controllers.hasFailure() || !offlineShards.isEmpty() ? cluster.markDegraded() : cluster,
+                slowBrokerIds,
+                List.copyOf(awaitedBrokerIds),
+                offlineShards,
                 fetchRefusedProducers(),
                 controllers);
     }
@@ -106,8 +113,12 @@ public final class HealthQuery {
                     .map(member -> createNode(member.brokerId()))
                     .toList();
             long appendingCount = isr.stream()
-                    .filter(node -> !controllers.isDiskFull(state, node.id())).count();
-            state.replicas().stream().filter(brokerId -> controllers.isDiskFull(state, brokerId)).forEach(brokerId -> fullReplicas.add(Map.entry(new TopicPartition(topic.name(), index), brokerId)));
+                    .filter(node -> !controllers.isDiskFull(state, node.id()))
+                    .count();
+            state.replicas().stream()
+                    .filter(brokerId -> controllers.isDiskFull(state, brokerId))
+                    .forEach(
+                            brokerId -> fullReplicas.add(Map.entry(new TopicPartition(topic.name(), index), brokerId)));
             if (appendingCount < topic.config().getMinInSyncReplicas() || writable.isRefusing(topic, index)) {
                 refusingPartitions.add(new TopicPartition(topic.name(), index));
             }

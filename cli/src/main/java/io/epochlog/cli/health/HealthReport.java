@@ -22,7 +22,8 @@ import org.apache.kafka.common.errors.AuthorizationException;
 public record HealthReport(
         @JsonUnwrapped ClusterHealth cluster,
         List<Integer> slowBrokers,
-        List<Integer> awaitedBrokers, List<Shard> offlineShards,
+        List<Integer> awaitedBrokers,
+        List<Shard> offlineShards,
         List<RefusedProducer> refusedProducers,
         ControllerHealth controllers) {
 
@@ -68,10 +69,13 @@ public record HealthReport(
             text.append("\n  epochlog broker declare-lost " + brokerId + " --accept-data-loss " + connectionArguments);
         }
         if (!offlineShards.isEmpty()) {
-            text.append("\nThe broker's log names the directory of each offline shard. Repair or replace that disk, and restart the broker.");
+            text.append(
+                    "\nThe broker's log names the directory of each offline shard. Repair or replace that disk, and restart the broker.");
         }
         if (offlineShards.stream().anyMatch(shard -> shard.replicaCount() > 0)) {
-            text.append("\nTo rebuild its replicas on the broker's other shards meanwhile, run:\n  epochlog cluster rebalance --execute ").append(connectionArguments);
+            text.append(
+                            "\nTo rebuild its replicas on the broker's other shards meanwhile, run:\n  epochlog cluster rebalance --execute ")
+                    .append(connectionArguments);
         }
         if (!controllers.movedBrokerIds().isEmpty()) {
             text.append(
@@ -88,7 +92,8 @@ public record HealthReport(
     public String formatSummary() {
         return cluster.hasResult()
                 ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)
-                        + ClusterHealth.formatProblem("shards with a failed disk", offlineShards) + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
+                        + ClusterHealth.formatProblem("shards with a failed disk", offlineShards)
+                        + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
                         + "\n" + controllers.formatSummary()
                 : cluster.formatSummary();
     }

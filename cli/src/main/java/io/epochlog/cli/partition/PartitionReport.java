@@ -36,7 +36,9 @@ public record PartitionReport(
 
     /** {@code log} is null if the broker did not report one, and {@code error} then says why. */
     record Replica(
-            int brokerId, int shard, Role role,
+            int brokerId,
+            int shard,
+            Role role,
             @Nullable Log log,
             @Nullable String error) {}
 
@@ -62,13 +64,22 @@ public record PartitionReport(
                 ReplicaState log = statesByBrokerId.get(brokerId);
                 replicas.add(
                         log == null
-                                ? new Replica(brokerId, state.getShardIndex(brokerId),
+                                ? new Replica(
+                                        brokerId,
+                                        state.getShardIndex(brokerId),
                                         role,
                                         null,
                                         Objects.requireNonNullElse(
                                                 cluster.getFailure(brokerId),
-                                                cluster.getBroker(brokerId).profile().isShardOnline(state.getShardIndex(brokerId)) ? "broker " + brokerId + " holds no replica" : "shard " + state.getShardIndex(brokerId) + " of broker " + brokerId + " is offline"))
-                                : new Replica(brokerId, state.getShardIndex(brokerId),
+                                                cluster.getBroker(brokerId)
+                                                                .profile()
+                                                                .isShardOnline(state.getShardIndex(brokerId))
+                                                        ? "broker " + brokerId + " holds no replica"
+                                                        : "shard " + state.getShardIndex(brokerId) + " of broker "
+                                                                + brokerId + " is offline"))
+                                : new Replica(
+                                        brokerId,
+                                        state.getShardIndex(brokerId),
                                         role,
                                         new Log(
                                                 log.history(),

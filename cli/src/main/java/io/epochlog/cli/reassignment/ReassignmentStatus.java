@@ -1,12 +1,11 @@
 package io.epochlog.cli.reassignment;
 
-import java.util.stream.Stream;
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.cli.common.ByteRateConverter;
 import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
@@ -31,7 +31,8 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
             String topic,
             int partition,
             List<Integer> adding,
-            List<Integer> removing, List<Integer> changingShard,
+            List<Integer> removing,
+            List<Integer> changingShard,
             long remainingBytes,
             List<Integer> unreachable) {}
 
@@ -94,7 +95,8 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
                 move.topic(),
                 move.partition(),
                 move.adding(),
-                move.removing(), move.changingShard(),
+                move.removing(),
+                move.changingShard(),
                 ByteRateConverter.formatBytes(move.remainingBytes())));
         return (partitions.isEmpty() ? "" : table + "\n\n") + formatSummary();
     }
@@ -138,10 +140,14 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
                     .toList();
             // A replica that has just changed its shard is outside the ISR.
             List<Integer> copyingIds = state.targetReplicas().stream()
-                    .filter(brokerId -> state.findIsrMember(brokerId) == null && cluster.getBroker(brokerId).profile().shardCount() > 1)
+                    .filter(brokerId -> state.findIsrMember(brokerId) == null
+                            && cluster.getBroker(brokerId).profile().shardCount() > 1)
                     .toList();
             long remainingBytes = changingIds.size() * findLargestSize(replicas);
-            for (int brokerId : Stream.concat(addedIds.stream(), copyingIds.stream()).distinct().filter(id -> !changingIds.contains(id)).toList()) {
+            for (int brokerId : Stream.concat(addedIds.stream(), copyingIds.stream())
+                    .distinct()
+                    .filter(id -> !changingIds.contains(id))
+                    .toList()) {
                 ReplicaState replica = replicas.get(brokerId);
                 remainingBytes += findLargestSize(replicas) - (replica == null ? 0 : replica.sizeBytes());
             }
@@ -149,7 +155,11 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
                     topicName,
                     index,
                     addedIds,
-                    reassignment.removingReplicas(), changingIds, remainingBytes, Stream.concat(addedIds.stream(), changingIds.stream()).distinct()
+                    reassignment.removingReplicas(),
+                    changingIds,
+                    remainingBytes,
+                    Stream.concat(addedIds.stream(), changingIds.stream())
+                            .distinct()
                             .filter(brokerId -> cluster.getFailure(brokerId) != null)
                             .toList()));
         });

@@ -1,6 +1,5 @@
 package io.epochlog.cli.health;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.network.Endpoint;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HealthQueryTest {

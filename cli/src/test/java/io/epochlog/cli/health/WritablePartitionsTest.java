@@ -1,6 +1,5 @@
 package io.epochlog.cli.health;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.InMemoryCluster;
@@ -8,6 +7,7 @@ import io.epochlog.cli.broker.BrokerAwaitSafeStopCommand;
 import io.epochlog.launcher.ClusterHealth;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -33,13 +33,15 @@ class RebalancePlanTest {
         assertThat(plan.listShardRequests().getFirst().targetsByPartition().values())
                 .containsExactly(new Assignment(List.of(1, 2, 3), List.of(1, 1, 0)));
         assertThat(plan.formatText()).contains("0,1 -> 1,0", "changes 1 partitions");
- assertThat(plan.copyBytes()).isEqualTo(42);
-        assertThatThrownBy(() -> plan.requireCompletion(cluster.connectView().fetchConfirmedTopics())).hasMessageContaining("1 of 1 partitions");
+        assertThat(plan.copyBytes()).isEqualTo(42);
+        assertThatThrownBy(() -> plan.requireCompletion(cluster.connectView().fetchConfirmedTopics()))
+                .hasMessageContaining("1 of 1 partitions");
     }
 
     @Test
     void shardLimitEmptiesHigherShards() {
-        assertThat(createPlan(Map.of(2, 1)).partitions().getFirst().shardsAfter()).containsExactly(1, 0, 1);
+        assertThat(createPlan(Map.of(2, 1)).partitions().getFirst().shardsAfter())
+                .containsExactly(1, 0, 1);
         assertThatThrownBy(() -> createPlan(Map.of(2, 0))).hasMessageContaining("--shard-limit has count=0");
         assertThatThrownBy(() -> createPlan(Map.of(9, 1))).hasMessageContaining("9");
     }

@@ -28,13 +28,13 @@ final class ShardMoves {
     private static final int MAX_REBUILDS_PER_BROKER = 16;
 
     private final ControllerMetrics metrics;
- private final ShardPredicate isDiskFull;
+    private final ShardPredicate isDiskFull;
 
     /** Not replicated: after a controller failover, a broker can have twice the limit. */
     private final Map<Integer, Set<PartitionId>> rebuildsByBrokerId = new HashMap<>();
 
     ShardMoves(ControllerMetrics metrics, ShardPredicate isDiskFull) {
- this.metrics = metrics;
+        this.metrics = metrics;
         this.isDiskFull = isDiskFull;
     }
 
@@ -78,7 +78,7 @@ final class ShardMoves {
         }
         rebuilds.add(partitionId);
         metrics.shardMoves.increment();
- batch.addBarrier();
+        batch.addBarrier();
         batch.putPartition(partitionId, PartitionTransitions.moveReplica(batch.getPartition(partitionId), brokerId));
         return true;
     }

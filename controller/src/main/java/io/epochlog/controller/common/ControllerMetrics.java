@@ -18,7 +18,7 @@ public final class ControllerMetrics {
     public final Metrics.Counter diskLosses;
     public final Metrics.Counter reassignments;
     public final Metrics.Counter shardMoves;
- public final Metrics.Counter rejectedProposals;
+    public final Metrics.Counter rejectedProposals;
     public final Metrics.Counter isrChanges;
     public final Metrics.Counter invalidatedIsrs;
     public final Metrics.Counter loadMoves;
@@ -36,8 +36,9 @@ public final class ControllerMetrics {
         diskLosses = metrics.createCounter(
                 "controller_disk_losses_total", "Registrations with an empty, damaged or old disk.");
         reassignments = metrics.createCounter("controller_reassignments_total", "Completed reassignments.");
-        shardMoves = metrics.createCounter("controller_shard_moves_total", "Replicas that began a rebuild on another shard of their broker.");
- rejectedProposals = metrics.createCounter(
+        shardMoves = metrics.createCounter(
+                "controller_shard_moves_total", "Replicas that began a rebuild on another shard of their broker.");
+        rejectedProposals = metrics.createCounter(
                 "controller_rejected_proposals_total", "StartEpoch and ISR proposals that were rejected.");
         isrChanges = metrics.createCounter("controller_isr_changes_total", "Accepted ISR changes.");
         invalidatedIsrs = metrics.createCounter(

@@ -6,6 +6,8 @@ public record LeaderShard(int brokerId, int shardIndex) implements Comparable<Le
 
     @Override
     public int compareTo(LeaderShard other) {
-        return brokerId != other.brokerId ? Integer.compare(brokerId, other.brokerId) : Integer.compare(shardIndex, other.shardIndex);
+        return brokerId != other.brokerId
+                ? Integer.compare(brokerId, other.brokerId)
+                : Integer.compare(shardIndex, other.shardIndex);
     }
 }

@@ -127,13 +127,13 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     }
 
     /** Returns the first replica of the partition's final assignment, or {@link LeaderShard#UNKNOWN}. */
- public LeaderShard findPreferredLeader(Uuid topicId, int partitionIndex) {
+    public LeaderShard findPreferredLeader(Uuid topicId, int partitionIndex) {
         PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
         if (state == null) {
- return LeaderShard.UNKNOWN;
- }
- int brokerId = state.getFinalReplicas().getFirst();
- return new LeaderShard(brokerId, state.getFinalShardIndex(brokerId));
+            return LeaderShard.UNKNOWN;
+        }
+        int brokerId = state.getFinalReplicas().getFirst();
+        return new LeaderShard(brokerId, state.getFinalShardIndex(brokerId));
     }
 
     /** Returns the offset below which a partition of this catalog has no records. */

@@ -45,8 +45,8 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
     }
 
     private record Partition(Uuid topicId, int index, LeaderShard shard) {
- Location getLocation() {
- return new Location(shard, topicId);
+        Location getLocation() {
+            return new Location(shard, topicId);
         }
     }
 
@@ -130,7 +130,8 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
             for (int index :
                     new TreeSet<>(getIndexes(assignment, topicId)).headSet(partitionCounts.getOrDefault(topicId, 0))) {
                 Partition partition = locatePartition(topicId, index);
-                partitionsByShard.computeIfAbsent(partition.shard(), _ -> new ArrayList<>())
+                partitionsByShard
+                        .computeIfAbsent(partition.shard(), _ -> new ArrayList<>())
                         .add(partition);
             }
         });
@@ -184,17 +185,22 @@ public final class ColocatedAssignor implements ConsumerGroupPartitionAssignor {
 
     /**
      * Members first take from a topic that they already read at the same shard, then from other topics at their shards, then from
- * their brokers' other shards, and
+     * their brokers' other shards, and
      * then consecutive runs of what is left.
      */
     private static void assignRemainder(List<Member> members, Map<Location, Queue<Partition>> unassigned) {
         members.forEach(member -> member.takeSimilarPartitions(partition -> unassigned.get(partition.getLocation())));
         SortedMap<LeaderShard, Queue<Partition>> unassignedByShard = new TreeMap<>();
-        unassigned.forEach((location, partitions) -> unassignedByShard.computeIfAbsent(location.shard(), _ -> new ArrayDeque<>()).addAll(partitions));
+        unassigned.forEach((location, partitions) -> unassignedByShard
+                .computeIfAbsent(location.shard(), _ -> new ArrayDeque<>())
+                .addAll(partitions));
         members.forEach(member -> member.takeSimilarPartitions(partition -> unassignedByShard.get(partition.shard())));
         SortedMap<Integer, Queue<Partition>> unassignedByBroker = new TreeMap<>();
-        unassignedByShard.forEach((shard, partitions) -> unassignedByBroker.computeIfAbsent(shard.brokerId(), _ -> new ArrayDeque<>()).addAll(partitions));
-        members.forEach(member -> member.takeSimilarPartitions(partition -> unassignedByBroker.get(partition.shard().brokerId())));
+        unassignedByShard.forEach((shard, partitions) -> unassignedByBroker
+                .computeIfAbsent(shard.brokerId(), _ -> new ArrayDeque<>())
+                .addAll(partitions));
+        members.forEach(member -> member.takeSimilarPartitions(
+                partition -> unassignedByBroker.get(partition.shard().brokerId())));
         Queue<Partition> remainder = new ArrayDeque<>();
         unassignedByBroker.values().forEach(remainder::addAll);
         members.forEach(member -> member.takePartitions(remainder));

@@ -1,8 +1,8 @@
 package io.epochlog.groups.kafka;
 
-import io.epochlog.groups.common.LeaderShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.common.LeaderShard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ class ColocatedAssignorTest implements SubscribedTopicDescriber {
     private final Map<Uuid, Integer> partitionCounts = new TreeMap<>();
     private final Map<String, Map<Uuid, Set<Integer>>> assignments = new TreeMap<>();
     private int brokerCount = 3;
- private int shardCount = 1;
+    private int shardCount = 1;
     private int nextMemberIndex;
 
     private record Partition(Uuid topicId, int index) {}

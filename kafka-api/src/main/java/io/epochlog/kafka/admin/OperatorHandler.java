@@ -99,8 +99,9 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), exchange, callback);
             case OperatorRequest.Decommission(int brokerId) ->
                 forwardRequest(new ControllerRequest.Decommission(brokerId), exchange, callback);
-            case OperatorRequest.ReassignShards moves -> forwardRequest(new ControllerRequest.ReassignShards(moves.targetsByPartition()), exchange, callback);
- case OperatorRequest.CancelDecommission(int brokerId) ->
+            case OperatorRequest.ReassignShards moves ->
+                forwardRequest(new ControllerRequest.ReassignShards(moves.targetsByPartition()), exchange, callback);
+            case OperatorRequest.CancelDecommission(int brokerId) ->
                 forwardRequest(new ControllerRequest.CancelDecommission(brokerId), exchange, callback);
             case OperatorRequest.ListWritablePartitions _ -> stores.listWritablePartitions();
             case OperatorRequest.AddControllers add ->
@@ -133,7 +134,8 @@ public final class OperatorHandler implements RequestDecoder {
                         status.diskFullBrokerIds(),
                         status.balancingLoad(),
                         status.declaredLostBrokerIds(),
-                        status.movedBrokerIds(), status.fullShardIndexesByBroker())
+                        status.movedBrokerIds(),
+                        status.fullShardIndexesByBroker())
                 : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 

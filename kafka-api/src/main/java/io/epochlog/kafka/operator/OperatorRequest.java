@@ -1,8 +1,8 @@
 package io.epochlog.kafka.operator;
 
-import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.Assignment;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;

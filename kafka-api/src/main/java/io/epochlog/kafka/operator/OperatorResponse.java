@@ -61,7 +61,8 @@ public sealed interface OperatorResponse {
             List<Integer> diskFullBrokerIds,
             @Since(4) boolean balancingLoad,
             @Since(4) List<Integer> declaredLostBrokerIds,
-            @Since(4) List<Integer> movedBrokerIds, @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker)
+            @Since(4) List<Integer> movedBrokerIds,
+            @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker)
             implements OperatorResponse {}
 
     /** The checksum of the batches up to {@code endOffset}, headers included. */

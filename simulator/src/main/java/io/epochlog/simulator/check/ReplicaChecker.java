@@ -1,15 +1,15 @@
 package io.epochlog.simulator.check;
 
-import io.epochlog.metadata.BrokerProfile;
-import io.epochlog.runtime.node.NodeRuntime;
-import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.replica.LocalReplicas;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.api.PartitionLog;
@@ -33,9 +33,9 @@ public final class ReplicaChecker {
     private final BucketChecker bucketChecker;
     private final NameReuseChecker nameReuseChecker = new NameReuseChecker();
     private final Map<PartitionId, ObservedPartition> partitions = new LinkedHashMap<>();
-    
-/** By the result of {@link #computeViewKey}. */
-private final Map<Integer, ShardView> views = new HashMap<>();
+
+    /** By the result of {@link #computeViewKey}. */
+    private final Map<Integer, ShardView> views = new HashMap<>();
 
     public ReplicaChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -81,8 +81,12 @@ private final Map<Integer, ShardView> views = new HashMap<>();
         }
         ShardView view = views.get(key);
         MetadataImage image = broker.node().getController(shardIndex).getImage();
-        if (view == null || !view.broker().equals(broker) || view.metadataIndex() != image.getIndex() || view.hasNewLog(shardIndex)) {
-            view = createView(broker, shardIndex, image, view != null && view.broker().equals(broker) ? view : null);
+        if (view == null
+                || !view.broker().equals(broker)
+                || view.metadataIndex() != image.getIndex()
+                || view.hasNewLog(shardIndex)) {
+            view = createView(
+                    broker, shardIndex, image, view != null && view.broker().equals(broker) ? view : null);
             views.put(key, view);
         }
         for (ObservedReplica replica : view.replicas().values()) {
@@ -99,8 +103,10 @@ private final Map<Integer, ShardView> views = new HashMap<>();
     private static boolean isOnlyInNamedStore(SimulatedBroker broker, PartitionId partitionId) {
         PartitionState state = broker.findState(partitionId);
         int namedIndex = state == null ? -1 : state.getShardIndex(broker.getBrokerId());
-        return namedIndex < 0 || broker.node().listShardIndexes().stream()
-                .allMatch(shardIndex -> shardIndex == namedIndex || broker.node().getStore(shardIndex).findLog(partitionId) == null);
+        return namedIndex < 0
+                || broker.node().listShardIndexes().stream()
+                        .allMatch(shardIndex -> shardIndex == namedIndex
+                                || broker.node().getStore(shardIndex).findLog(partitionId) == null);
     }
 
     /**
@@ -115,7 +121,9 @@ private final Map<Integer, ShardView> views = new HashMap<>();
             for (PartitionId partitionId : broker.listPartitions()) {
                 PartitionLog log = broker.findLog(partitionId);
                 if (log == null
-                        || !broker.node().isServing() || !isOnlyInNamedStore(broker, partitionId) || !verifyWholeLog(
+                        || !broker.node().isServing()
+                        || !isOnlyInNamedStore(broker, partitionId)
+                        || !verifyWholeLog(
                                 broker, log, contents.computeIfAbsent(partitionId, _ -> new ArrayList<>()))) {
                     return false;
                 }
@@ -166,8 +174,9 @@ private final Map<Integer, ShardView> views = new HashMap<>();
         return !compaction.isPassDue() && compaction.equals(log.getCompaction().getState());
     }
 
-    private ShardView createView(SimulatedBroker broker, int shardIndex, MetadataImage image, @Nullable ShardView previous) {
- List<PartitionId> awaitedIds = new ArrayList<>();
+    private ShardView createView(
+            SimulatedBroker broker, int shardIndex, MetadataImage image, @Nullable ShardView previous) {
+        List<PartitionId> awaitedIds = new ArrayList<>();
         Map<PartitionId, ObservedReplica> replicas = new LinkedHashMap<>();
         for (Topic topic : image.getTopics()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
@@ -195,9 +204,16 @@ private final Map<Integer, ShardView> views = new HashMap<>();
     }
 
     /** {@code awaitedIds} are assigned to the shard, which has not created their logs yet. */
-    private record ShardView(SimulatedBroker broker, long metadataIndex, Map<PartitionId, ObservedReplica> replicas, List<PartitionId> awaitedIds) {
+    private record ShardView(
+            SimulatedBroker broker,
+            long metadataIndex,
+            Map<PartitionId, ObservedReplica> replicas,
+            List<PartitionId> awaitedIds) {
         boolean hasNewLog(int shardIndex) {
-            return !awaitedIds.isEmpty() && awaitedIds.stream().anyMatch(partitionId -> broker.node().getStore(shardIndex).findLog(partitionId) != null);
+            return !awaitedIds.isEmpty()
+                    && awaitedIds.stream()
+                            .anyMatch(partitionId ->
+                                    broker.node().getStore(shardIndex).findLog(partitionId) != null);
         }
     }
 
@@ -222,7 +238,8 @@ private final Map<Integer, ShardView> views = new HashMap<>();
                     .recordEvent(
                             partitionId,
                             "version=" + version + " epoch=" + state.epoch() + " leader=" + state.leader()
-                                    + " isr=" + state.isr() + " replicas=" + state.replicas() + (state.shardIndexes().isEmpty() ? "" : " shards=" + state.shardIndexes())
+                                    + " isr=" + state.isr() + " replicas=" + state.replicas()
+                                    + (state.shardIndexes().isEmpty() ? "" : " shards=" + state.shardIndexes())
                                     + (state.isEpochStarted() ? " " + state.lastStart() : "")
                                     + (state.lastForcedEpoch() == state.epoch() ? " forced" : "") + " committed="
                                     + committed.getEndOffset());
@@ -237,7 +254,7 @@ private final Map<Integer, ShardView> views = new HashMap<>();
         final PartitionLog log;
         private final SimulatedBroker broker;
         private final int shardIndex;
- private final ObservedPartition partition;
+        private final ObservedPartition partition;
         private final CommittedLog committed;
         private final String name;
 
@@ -254,8 +271,8 @@ private final Map<Integer, ShardView> views = new HashMap<>();
         private long checkedLogStartOffset;
 
         ObservedReplica(SimulatedBroker broker, int shardIndex, PartitionLog log, ObservedPartition partition) {
- this.broker = broker;
- this.shardIndex = shardIndex;
+            this.broker = broker;
+            this.shardIndex = shardIndex;
             this.log = log;
             this.partition = partition;
             committed = partition.committed;
@@ -272,7 +289,8 @@ private final Map<Integer, ShardView> views = new HashMap<>();
 
             int namedIndex = Objects.requireNonNull(state).getShardIndex(broker.getBrokerId());
             if (namedIndex >= 0 && namedIndex != shardIndex && leader != null) {
-                throw committed.createViolation("P2", name + " leads a log that the metadata assigns to shard=" + namedIndex);
+                throw committed.createViolation(
+                        "P2", name + " leads a log that the metadata assigns to shard=" + namedIndex);
             }
             committed.recordLogStart(log.getLogStartOffset());
             if (leader != null && newEnd.offset() > end.offset()) {

@@ -1,7 +1,5 @@
 package io.epochlog.simulator.cluster;
 
-import java.util.HashSet;
-import java.util.HashMap;
 import io.epochlog.broker.BrokerNode;
 import io.epochlog.broker.BrokerSettings;
 import io.epochlog.controller.ControllerNode;
@@ -26,6 +24,8 @@ import io.epochlog.testkit.SimulatedObjectStore;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +77,10 @@ public final class SimulatedCluster {
             brokerIds.add(brokerId);
         }
         for (int nodeId : listNodeIds()) {
-            simulation.getNode(nodeId).expectExit(failure -> failure instanceof OperatorException refusal && handleRefusedStart(simulation.getNode(nodeId), refusal));
+            simulation
+                    .getNode(nodeId)
+                    .expectExit(failure -> failure instanceof OperatorException refusal
+                            && handleRefusedStart(simulation.getNode(nodeId), refusal));
             simulation.getNode(nodeId).setStopListener(() -> {
                 List<Integer> swappedIndexes = swappedShardsByBrokerId.remove(nodeId);
                 if (swappedIndexes != null) {
@@ -171,17 +174,16 @@ public final class SimulatedCluster {
         NodeRuntime runtime = machine.start();
         runtime.loop().execute(() -> {
             if (controllerIds.contains(nodeId)) {
-                    controllers.put(
-                            nodeId,
-                            ControllerNode.start(
-                                    runtime,
-                                    settings.layout().listConfiguredEndpoints(nodeId),
-                                    settings.controller(),
-                                    settings.raft()));
-                } else {
-                    startBroker(machine, runtime);
-                }
-            
+                controllers.put(
+                        nodeId,
+                        ControllerNode.start(
+                                runtime,
+                                settings.layout().listConfiguredEndpoints(nodeId),
+                                settings.controller(),
+                                settings.raft()));
+            } else {
+                startBroker(machine, runtime);
+            }
         });
     }
 
@@ -190,11 +192,14 @@ public final class SimulatedCluster {
         SimulatedNode node = simulation.getNode(brokerId);
         int previousCount = node.getShardCount();
         node.addDisks(shardCount);
-        node.listDisks().stream().skip(previousCount).forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
+        node.listDisks().stream()
+                .skip(previousCount)
+                .forEach(disk -> disk.setCapacityBytes(NodeSettings.DISK_CAPACITY_BYTES));
     }
 
     public boolean hasShards() {
-        return brokerIds.stream().anyMatch(brokerId -> simulation.getNode(brokerId).getShardCount() > 1);
+        return brokerIds.stream()
+                .anyMatch(brokerId -> simulation.getNode(brokerId).getShardCount() > 1);
     }
 
     /** Returns the disk that the latest image names for the broker's replica. */
@@ -215,7 +220,9 @@ public final class SimulatedCluster {
         SimulatedNode node = simulation.getNode(brokerId);
         List<Integer> shardIndexes = List.of(firstIndex, secondIndex);
         if (offlineShardsByBrokerId.getOrDefault(brokerId, List.of()).isEmpty()
-                && shardIndexes.stream().map(node::getDisk).allMatch(disk -> initializedDisks.contains(disk) && !disk.hasLostSyncedData())) {
+                && shardIndexes.stream()
+                        .map(node::getDisk)
+                        .allMatch(disk -> initializedDisks.contains(disk) && !disk.hasLostSyncedData())) {
             timeline.recordEvent(null, "swapping disks=" + shardIndexes + " of broker=" + brokerId);
             node.swapDisks(firstIndex, secondIndex);
             swappedShardsByBrokerId.put(brokerId, shardIndexes);
@@ -236,7 +243,8 @@ public final class SimulatedCluster {
                 .map(shardIndex -> shardIndex == 0 ? firstRuntime : machine.startShard(firstRuntime, shardIndex))
                 .toList();
         BrokerNode.start(runtimes, brokerSettings, node -> {
-            Invariants.checkState(!swappedShardsByBrokerId.containsKey(brokerId), "brokerId=%d started on swapped stores", brokerId);
+            Invariants.checkState(
+                    !swappedShardsByBrokerId.containsKey(brokerId), "brokerId=%d started on swapped stores", brokerId);
             brokers.put(brokerId, new SimulatedBroker(runtimes, node));
             for (NodeRuntime runtime : runtimes) {
                 identityFlipCounts.remove(machine.getDisk(runtime.shardIndex()));
@@ -253,10 +261,12 @@ public final class SimulatedCluster {
     private boolean handleRefusedStart(SimulatedNode machine, OperatorException refusal) {
         String message = String.valueOf(refusal.getMessage());
         List<SimulatedDisk> unidentifiedDisks = machine.listDisks().stream()
-                .filter(disk -> identityFlipCounts.getOrDefault(disk, 0) >= 2 && message.startsWith("cannot identify the data directory"))
+                .filter(disk -> identityFlipCounts.getOrDefault(disk, 0) >= 2
+                        && message.startsWith("cannot identify the data directory"))
                 .toList();
         if (unidentifiedDisks.isEmpty()
-                && !(swappedShardsByBrokerId.containsKey(machine.getNodeId()) && message.contains("holds the store of shardIndex="))) {
+                && !(swappedShardsByBrokerId.containsKey(machine.getNodeId())
+                        && message.contains("holds the store of shardIndex="))) {
             return false;
         }
         simulation.scheduleMs(0, () -> {
@@ -332,7 +342,7 @@ public final class SimulatedCluster {
     }
 
     public void flipBit(SimulatedDisk disk) {
- disk.flipRandomBit("").ifPresent(path -> {
+        disk.flipRandomBit("").ifPresent(path -> {
             timeline.recordEvent(null, "flipped a bit of " + path);
             if (path.equals(IdentityFiles.COPY_PATH)) {
                 identityFlipCounts.merge(disk, 1, Integer::sum);

@@ -69,9 +69,10 @@ enum Mutation {
             Patch.overrideResult("controller.election.Credibility#isCredible -> hasLossAfter", false),
             Patch.overrideResult("controller.election.Credibility#isProven -> isProvenSince", true)),
     /** The WAL position and the proof of an intact store hide that another store of the broker was restored. */
-    R8_FIRST_STORE_IS_EVIDENCE_FOR_ALL(Patch.replaceCall("controller.election.Credibility#findStore -> getShardIndex", (code, _) -> code.pop2().iconst_0())),
+    R8_FIRST_STORE_IS_EVIDENCE_FOR_ALL(Patch.replaceCall(
+            "controller.election.Credibility#findStore -> getShardIndex",
+            (code, _) -> code.pop2().iconst_0())),
     R11_EXPIRY_WITHOUT_CONFIRMATION(
-
             "deleted the records below",
             Patch.overrideResult("controller.admin.TopicOperations#hasCurrentLimits -> hasLimitsOf", true)),
     R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK(
@@ -308,13 +309,15 @@ enum Mutation {
             case S11_FORCED_LEADER_IGNORES_BUCKET -> profile.hasFaults(FaultKind.FORCED_ELECTION);
             case R1_DAMAGED_LOG_START_IS_APPLIED -> hasFewKinds && profile.hasFaults(FaultKind.MESSAGE_CORRUPTION);
             case R8_LONGEST_LOG_WINS -> profile.hasFaults(FaultKind.DIVERGING_TAILS);
-            case R8_FIRST_STORE_IS_EVIDENCE_FOR_ALL, R8_UNPROVEN_MEMBER_DECIDES,
+            case R8_FIRST_STORE_IS_EVIDENCE_FOR_ALL,
+                    R8_UNPROVEN_MEMBER_DECIDES,
                     R8_PROOF_FILE_IS_NOT_COMPARED,
                     R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE,
                     R16_ROLLBACK_IS_NOT_MARKED,
                     R16_ISR_SURVIVES_A_ROLLBACK ->
                 latestVersion
-                        && (this != R8_FIRST_STORE_IS_EVIDENCE_FOR_ALL || profile.withShards()) && profile.hasFaults(FaultKind.UNDETECTED_ROLLBACKS)
+                        && (this != R8_FIRST_STORE_IS_EVIDENCE_FOR_ALL || profile.withShards())
+                        && profile.hasFaults(FaultKind.UNDETECTED_ROLLBACKS)
                         && profile.lacksFaults(
                                 FaultKind.DAMAGE_ON_ALL_BROKERS,
                                 FaultKind.CONTROLLER_RESTORE,

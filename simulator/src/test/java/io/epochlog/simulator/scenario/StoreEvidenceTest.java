@@ -1,13 +1,12 @@
 package io.epochlog.simulator.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import io.epochlog.metadata.PartitionState;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +31,8 @@ final class StoreEvidenceTest {
     private static final List<Integer> BROKER_IDS = List.of(A, B, C);
     private static final long POSITION_INTERVAL_MS = 1_500;
 
-    private final ClusterScenario scenario = new ClusterScenario(1, 3, 3, List.of(BROKER_IDS), NodeSettings.FIXED_LEADERS, Map.of());
+    private final ClusterScenario scenario =
+            new ClusterScenario(1, 3, 3, List.of(BROKER_IDS), NodeSettings.FIXED_LEADERS, Map.of());
 
     @BeforeEach
     void moveToShardOne() {
@@ -42,9 +43,13 @@ final class StoreEvidenceTest {
 
     @Test
     void moveKeepsTwoCompleteCopiesAndAcceptsWrites() {
-        scenario.simulation.addStepHook(() -> assertThat(BROKER_IDS.stream().map(brokerId -> scenario.findLog(brokerId, PARTITION_ID)).filter(log -> log != null && log.getLogEndOffset() >= 10)).hasSizeGreaterThan(1));
+        scenario.simulation.addStepHook(() -> assertThat(BROKER_IDS.stream()
+                        .map(brokerId -> scenario.findLog(brokerId, PARTITION_ID))
+                        .filter(log -> log != null && log.getLogEndOffset() >= 10))
+                .hasSizeGreaterThan(1));
         startMove(2, 0, 2);
-        scenario.waitUntil(() -> scenario.listIsr().size() == 2 && scenario.getState().isEpochStarted());
+        scenario.waitUntil(
+                () -> scenario.listIsr().size() == 2 && scenario.getState().isEpochStarted());
         scenario.commitRecords(scenario.getLeaderId(), 5);
         awaitCopies(15, 2, 0, 2);
     }
@@ -70,13 +75,13 @@ final class StoreEvidenceTest {
         BROKER_IDS.forEach(brokerId -> scenario.getNode(brokerId).losePower());
         BROKER_IDS.forEach(scenario.cluster::startNode);
         scenario.waitUntil(() -> scenario.cluster.getRunningBrokers().size() == 3);
- CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, Set.of(), 300);
- scenario.waitUntil(recovery::isDone);
- assertThat(recovery).isCompleted();
+        CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, Set.of(), 300);
+        scenario.waitUntil(recovery::isDone);
+        assertThat(recovery).isCompleted();
         scenario.cluster.endRecovery();
         scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
 
- awaitCopies(10, 2, 2, 2);
+        awaitCopies(10, 2, 2, 2);
     }
 
     /** A sum or the highest of a broker's positions would pass, because the other stores have gone further than this one lost. */
@@ -84,7 +89,8 @@ final class StoreEvidenceTest {
     void restoredStoreIsNotCredibleAlthoughTheOthersAreAhead() {
         scenario.getNode(C).kill();
         scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
-        List<SimulatedDisk.Snapshot> snapshots = List.of(getDisk(A, 1).captureSnapshot(), getDisk(B, 1).captureSnapshot());
+        List<SimulatedDisk.Snapshot> snapshots =
+                List.of(getDisk(A, 1).captureSnapshot(), getDisk(B, 1).captureSnapshot());
         scenario.commitRecords(scenario.getLeaderId(), 1);
         for (int index = 0; index < 10; index++) {
             createTopic(index, 4);
@@ -112,7 +118,8 @@ final class StoreEvidenceTest {
         getDisk(B, shardIndex).wipe();
         scenario.startBrokers(B);
         scenario.waitUntil(() -> scenario.getLeaderId() == B);
-        assertThat(scenario.cluster.getCount("controller_proven_elections_total")).isEqualTo(1);
+        assertThat(scenario.cluster.getCount("controller_proven_elections_total"))
+                .isEqualTo(1);
         scenario.startBrokers(A, C);
         awaitCopies(10, 1, 1, 1);
     }
@@ -126,7 +133,9 @@ final class StoreEvidenceTest {
         scenario.startBrokers(A, B, C);
         scenario.runForMs(3_000);
         assertThat(describeElection().missingBrokerIds()).containsExactly(C);
-        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, C))).asString().contains("is not among the live replicas");
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(PARTITION_ID, C)))
+                .asString()
+                .contains("is not among the live replicas");
 
         restartBroker(C, List.of());
         awaitCopies(10, 1, 1, 1);
@@ -136,11 +145,14 @@ final class StoreEvidenceTest {
     void offlineShardGetsNoReplicaAndItsOwnMoveToTheOthers() {
         restartBroker(C, List.of(1));
         UUID topicId = createTopic(0, 12);
-        assertThat(scenario.getImage().findTopic(topicId).partitions()).extracting(state -> state.getShardIndex(C)).containsOnly(0, 2);
+        assertThat(scenario.getImage().findTopic(topicId).partitions())
+                .extracting(state -> state.getShardIndex(C))
+                .containsOnly(0, 2);
         assertThat(requestMove(2, 2, 7)).asString().contains("has the online shards [0, 2]");
 
         scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, BROKER_IDS));
-        scenario.waitUntil(() -> scenario.cluster.isHealthy() && scenario.getState().getShardIndex(C) != 1);
+        scenario.waitUntil(
+                () -> scenario.cluster.isHealthy() && scenario.getState().getShardIndex(C) != 1);
         scenario.commitRecords(scenario.getLeaderId(), 5);
         restartBroker(C, List.of());
         awaitCopies(15, 1, 1, scenario.getState().getShardIndex(C));
@@ -160,7 +172,9 @@ final class StoreEvidenceTest {
         UUID topicId = createTopic(0, 9);
         scenario.waitUntil(scenario.cluster::isHealthy);
         int leaderId = scenario.getLeaderId();
- List<PartitionState> unaffected = scenario.getImage().findTopic(topicId).partitions().stream().filter(state -> state.getShardIndex(leaderId) != 1).toList();
+        List<PartitionState> unaffected = scenario.getImage().findTopic(topicId).partitions().stream()
+                .filter(state -> state.getShardIndex(leaderId) != 1)
+                .toList();
         SimulatedDisk disk = getDisk(leaderId, 1);
         long reserveBytes = StorageSettings.TINY.diskReserveBytes();
         disk.replaceFile("quarantine/padding", ByteBuffer.allocate(Math.toIntExact(8 * reserveBytes)));
@@ -172,13 +186,17 @@ final class StoreEvidenceTest {
 
         assertThat(scenario.getLeaderId()).isNotEqualTo(leaderId);
         assertThat(unaffected).anyMatch(state -> state.leader().brokerId() == leaderId);
- assertThat(scenario.getImage().findTopic(topicId).partitions()).containsAll(unaffected);
-        ControllerReply.ControllerStatus status = (ControllerReply.ControllerStatus) scenario.callController(A, new ControllerRequest.DescribeControllers());
+        assertThat(scenario.getImage().findTopic(topicId).partitions()).containsAll(unaffected);
+        ControllerReply.ControllerStatus status = (ControllerReply.ControllerStatus)
+                scenario.callController(A, new ControllerRequest.DescribeControllers());
         assertThat(status.fullShardIndexesByBroker()).isEqualTo(Map.of(leaderId, List.of(1)));
     }
 
     private ControllerReply requestMove(Integer... shardIndexes) {
-        return scenario.callController(A, new ControllerRequest.ReassignShards(Map.of(PARTITION_ID, new Assignment(BROKER_IDS, List.of(shardIndexes)))));
+        return scenario.callController(
+                A,
+                new ControllerRequest.ReassignShards(
+                        Map.of(PARTITION_ID, new Assignment(BROKER_IDS, List.of(shardIndexes)))));
     }
 
     private void startMove(Integer... shardIndexes) {
@@ -187,16 +205,28 @@ final class StoreEvidenceTest {
 
     /** Waits until each broker has the whole log on that shard, and on no other. */
     private void awaitCopies(long endOffset, Integer... shardIndexes) {
-        scenario.waitUntil(() -> scenario.cluster.isHealthy() && BROKER_IDS.stream().allMatch(brokerId ->
-                IntStream.range(0, 3).filter(shardIndex -> scenario.getBroker(brokerId).node().getStore(shardIndex).findLog(PARTITION_ID) != null).boxed().toList().equals(List.of(shardIndexes[brokerId]))
-                        && scenario.getHighWatermark(brokerId) == endOffset));
+        scenario.waitUntil(() -> scenario.cluster.isHealthy()
+                && BROKER_IDS.stream()
+                        .allMatch(brokerId -> IntStream.range(0, 3)
+                                        .filter(shardIndex -> scenario.getBroker(brokerId)
+                                                        .node()
+                                                        .getStore(shardIndex)
+                                                        .findLog(PARTITION_ID)
+                                                != null)
+                                        .boxed()
+                                        .toList()
+                                        .equals(List.of(shardIndexes[brokerId]))
+                                && scenario.getHighWatermark(brokerId) == endOffset));
         assertThat(scenario.getState().shardIndexes()).containsExactly(shardIndexes);
         assertThat(scenario.checker.verifyWholeLogs()).isTrue();
     }
 
     private UUID createTopic(int index, int partitionCount) {
         UUID topicId = new UUID(2, index);
-        assertThat(scenario.callController(A, new ControllerRequest.CreateTopic(topicId, "other" + index, partitionCount, 3, List.of(), Map.of(), false)))
+        assertThat(scenario.callController(
+                        A,
+                        new ControllerRequest.CreateTopic(
+                                topicId, "other" + index, partitionCount, 3, List.of(), Map.of(), false)))
                 .isInstanceOf(ControllerReply.TopicCreated.class);
         return topicId;
     }
@@ -208,8 +238,11 @@ final class StoreEvidenceTest {
     }
 
     private ControllerReply.RecoveryStatus describeElection() {
-        ControllerRequest request = new ControllerRequest.GetLineage(PARTITION_ID, ControllerRequest.GetLineage.CREDIBLE_MEMBERS);
-        return ((ControllerReply.ControllerStatus) scenario.callController(A, request)).recoveries().getFirst();
+        ControllerRequest request =
+                new ControllerRequest.GetLineage(PARTITION_ID, ControllerRequest.GetLineage.CREDIBLE_MEMBERS);
+        return ((ControllerReply.ControllerStatus) scenario.callController(A, request))
+                .recoveries()
+                .getFirst();
     }
 
     private SimulatedDisk getDisk(int brokerId, int shardIndex) {
