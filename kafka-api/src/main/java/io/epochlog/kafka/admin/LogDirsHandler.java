@@ -9,6 +9,8 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,42 +27,67 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/** DescribeLogDirs and AlterReplicaLogDirs, with one directory for each online shard. Confined to shard 0. */
+/** DescribeLogDirs and AlterReplicaLogDirs, with one directory for each entry of {@code data.directory} that has an online shard.
+ * Confined to shard 0. */
 public final class LogDirsHandler {
     private static final String DATA_DIRECTORY_KEY = "data.directory";
 
     private final BrokerContext context;
+
+    private record StoreSizes(String directory, Map<PartitionId, Long> sizesBytes) {}
 
     public LogDirsHandler(BrokerContext context) {
         this.context = context;
     }
 
     public void handleDescribeRequest(Exchange exchange, DescribeLogDirsRequestData request) {
-        ShardCall.<DescribeLogDirsResult>queryShards(
+        ShardCall.<StoreSizes>queryShards(
                 exchange.getSession(),
-                (shard, callback) -> callback.accept(describeDirectory(shard.context(), request)),
-                results -> exchange.sendResponse(new DescribeLogDirsResponseData().setResults(results)));
+                (shard, callback) -> callback.accept(measureLogs(shard.context(), request)),
+                stores -> {
+                    Map<String, Map<PartitionId, Long>> sizesByDirectory = new LinkedHashMap<>();
+                    for (StoreSizes store : stores) {
+                        Map<PartitionId, Long> sizesBytes =
+                                sizesByDirectory.computeIfAbsent(store.directory(), _ -> new TreeMap<>());
+                        // While a replica moves, two shards can have a log.
+                        store.sizesBytes()
+                                .forEach((partitionId, sizeBytes) ->
+                                        sizesBytes.merge(partitionId, sizeBytes, Long::sum));
+                    }
+                    exchange.sendResponse(new DescribeLogDirsResponseData()
+                            .setResults(sizesByDirectory.entrySet().stream()
+                                    .map(entry -> describeDirectory(entry.getKey(), entry.getValue()))
+                                    .toList()));
+                });
     }
 
-    private static DescribeLogDirsResult describeDirectory(BrokerContext context, DescribeLogDirsRequestData request) {
-        MetadataImage image = context.getImage();
+    private static StoreSizes measureLogs(BrokerContext shard, DescribeLogDirsRequestData request) {
+        Map<PartitionId, Long> sizesBytes = new HashMap<>();
+        for (PartitionId partitionId : request.topics() == null
+                ? shard.store().listPartitions()
+                : resolvePartitions(shard.getImage(), request)) {
+            PartitionLog log = shard.store().findLog(partitionId);
+            if (log != null) {
+                sizesBytes.put(partitionId, log.getSizeBytes());
+            }
+        }
+        return new StoreSizes(getDirectory(shard), sizesBytes);
+    }
+
+    private DescribeLogDirsResult describeDirectory(String directory, Map<PartitionId, Long> sizesBytes) {
         Map<String, DescribeLogDirsTopic> topicsByName = new TreeMap<>();
-        for (PartitionId partitionId :
-                request.topics() == null ? context.store().listPartitions() : resolvePartitions(image, request)) {
-            Topic topic = image.findTopic(partitionId.topicId());
-            PartitionLog log = context.store().findLog(partitionId);
-            if (topic != null && log != null) {
+        sizesBytes.forEach((partitionId, sizeBytes) -> {
+            Topic topic = context.getImage().findTopic(partitionId.topicId());
+            if (topic != null) {
                 topicsByName
                         .computeIfAbsent(topic.name(), name -> new DescribeLogDirsTopic().setName(name))
                         .partitions()
                         .add(new DescribeLogDirsPartition()
                                 .setPartitionIndex(partitionId.index())
-                                .setPartitionSize(log.getSizeBytes()));
+                                .setPartitionSize(sizeBytes));
             }
-        }
-        return new DescribeLogDirsResult()
-                .setLogDir(getDirectory(context))
-                .setTopics(new ArrayList<>(topicsByName.values()));
+        });
+        return new DescribeLogDirsResult().setLogDir(directory).setTopics(new ArrayList<>(topicsByName.values()));
     }
 
     /** This request moves nothing, but the rollback plans of kafka-reassign-partitions name each replica's directory. */
@@ -101,11 +128,13 @@ public final class LogDirsHandler {
         return path.equals(getDirectory(owner)) ? Errors.NONE : Errors.POLICY_VIOLATION;
     }
 
-    /** Thread-safe. */
+    /** Returns the entry of {@code data.directory}, of which a shard above 0 is a subdirectory. Thread-safe. */
     private static String getDirectory(BrokerContext shard) {
-        int shardIndex = shard.runtime().shardIndex();
-        Map<String, String> config = shard.settings().brokerConfig();
-        return config.getOrDefault(DATA_DIRECTORY_KEY, ".") + (shardIndex == 0 ? "" : "/shard-" + shardIndex);
+        String path = shard.runtime().disk().findRootPath();
+        if (path == null) {
+            return shard.settings().brokerConfig().getOrDefault(DATA_DIRECTORY_KEY, ".");
+        }
+        return shard.runtime().shardIndex() == 0 ? path : path.substring(0, Math.max(1, path.lastIndexOf('/')));
     }
 
     private static Set<PartitionId> resolvePartitions(MetadataImage image, DescribeLogDirsRequestData request) {

@@ -3,6 +3,7 @@ package io.epochlog.runtime.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data directory. Paths are relative and separated by {@code /}; the empty path is the root. Every method
@@ -39,6 +40,11 @@ public interface Disk {
     ByteBuffer allocateAligned(int sizeBytes);
 
     boolean exists(String path) throws IOException;
+
+    /** Returns the root's absolute path, or null for a simulated disk. Does not block. */
+    default @Nullable String findRootPath() {
+        return null;
+    }
 
     /** Returns when the file was created, which a rename keeps and a copy does not; or else when it was last modified. */
     long getCreationTimeMs(String path) throws IOException;

@@ -266,6 +266,11 @@ public final class FileDisk implements Disk, Closeable {
         return root;
     }
 
+    @Override
+    public String findRootPath() {
+        return root.toString();
+    }
+
     /** Returns the process's limit on open files, less those that the stores may keep open. */
     public static long getAvailableDescriptorCount(int storeCount) {
         return getMaxDescriptorCount() - (long) storeCount * computeMaxIdleFileCount(storeCount);

@@ -319,7 +319,7 @@ final class ShardRoutingTest {
         assertThat(moved.receiveResponse(DescribeLogDirsResponseData.class).results())
                 .extracting(
                         directory -> directory.topics().getFirst().partitions().size())
-                .containsExactly(2, 2, 2);
+                .containsExactly(ShardedScenario.PARTITION_COUNT);
         assertThat(receiveOffsets(moved)).containsExactly(0L);
         assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(200);
 
