@@ -28,7 +28,9 @@ public final class Logging {
     static final String RAFT_LOGGER = "io.microraft";
 
     private static final int QUEUE_SIZE = 8192;
-    private static final List<String> LIBRARY_LOGGERS = List.of("org.apache.kafka", "io.netty");
+    /** None logs at the debug level, at which the S3 client would print its signed headers and the records. */
+    private static final List<String> LIBRARY_LOGGERS =
+            List.of("org.apache.kafka", "io.netty", "software.amazon", "org.apache.hc");
 
     private Logging() {}
 
