@@ -19,9 +19,8 @@ public final class ProducerPacer {
     /** Half the default {@code batch.size}. Larger batches may be full, and then cannot grow. */
     private static final int MAX_MEAN_BATCH_BYTES = 8 * 1024;
 
-    private static final long WINDOW_MS = 128;
     private static final int MIN_PREMATURE_COUNT = 6;
-    private static final int MAX_REQUESTS_PER_PREMATURE = 6;
+    private static final int MAX_REQUESTS_PER_PREMATURE = 16;
 
     /** Less than the default {@code linger.ms}. An application that sends in bursts also fills a request within 1 ms. */
     private static final long MAX_REQUEST_GAP_MS = 3;
@@ -34,7 +33,12 @@ public final class ProducerPacer {
     /** The time that the producer needs to fill its buffers after the last response. */
     private static final long MIN_PAUSE_MS = 8;
 
-    private static final int CYCLES_PER_PROBE = 4;
+    /** The length of a window and of a probe. An exhausted producer sends only a few requests per commit. */
+    private static final int CYCLES_PER_WINDOW = 4;
+
+    /** From this cycle on, commits are slow, so the producer would be exhausted again at once. Pacing then continues while it gains. */
+    private static final long BACKLOG_CYCLE_MS = 128;
+
     private static final double MIN_RATE_RATIO = 1.25;
     private static final double MIN_SATURATED_RATE_RATIO = 0.6;
     private static final long MIN_PACING_MS = 2_048;
@@ -57,7 +61,7 @@ public final class ProducerPacer {
 
     private Phase phase = Phase.OBSERVING;
     private long phaseStartMs;
-    private long phaseEndMs;
+    private long pacingEndMs;
     private long phaseBytes;
     private int requestCount;
     private int prematureCount;
@@ -66,13 +70,14 @@ public final class ProducerPacer {
     private long nextProbeMs;
     private double unpacedBytesPerMs;
     private long cycleMs = MIN_CYCLE_MS;
+    private long cycleConfirmationMs;
     private long pacingMs = MIN_PACING_MS;
     private long backoffMs = MIN_BACKOFF_MS;
 
     public ProducerPacer(@Nullable String clientId, long nowMs) {
         clockOffsetMs = Long.hashCode(String.valueOf(clientId).hashCode() * 0x9E3779B97F4A7C15L);
-        startPhase(Phase.OBSERVING, nowMs, WINDOW_MS);
-        expiryMs = phaseEndMs;
+        startPhase(Phase.OBSERVING, nowMs);
+        expiryMs = nowMs;
         nextProbeMs = nowMs;
         lastRequestMs = nowMs;
     }
@@ -86,12 +91,29 @@ public final class ProducerPacer {
 
     /** Takes each Produce request. Returns false once this pacer can be discarded. */
     public boolean recordRequest(int sizeBytes, boolean premature, boolean saturated, long nowMs, long wallClockMs) {
-        if (nowMs >= phaseEndMs) {
-            switch (phase) {
-                case OBSERVING -> completeWindow(nowMs);
-                case PROBING -> completeProbe(saturated, nowMs, wallClockMs);
-                case PACING -> startPhase(Phase.OBSERVING, nowMs, WINDOW_MS);
+        long elapsedMs = nowMs - phaseStartMs;
+        boolean windowEnded = elapsedMs >= CYCLES_PER_WINDOW * cycleMs;
+        if (phase == Phase.OBSERVING) {
+            boolean exhausted = prematureCount >= MIN_PREMATURE_COUNT
+                    && prematureCount * MAX_REQUESTS_PER_PREMATURE >= requestCount
+                    && elapsedMs >= CYCLES_PER_WINDOW * MIN_CYCLE_MS;
+            if (exhausted) {
+                expiryMs = nowMs + IDLE_TIMEOUT_MS;
+                unpacedBytesPerMs = computeBytesPerMs(nowMs);
+                startPhase(nowMs >= nextProbeMs ? Phase.PROBING : Phase.OBSERVING, nowMs);
+            } else if (windowEnded) {
+                if (nowMs >= expiryMs) {
+                    return false;
+                }
+                startPhase(Phase.OBSERVING, nowMs);
             }
+        } else if (phase == Phase.PROBING ? windowEnded : nowMs >= pacingEndMs) {
+            if (phase == Phase.PROBING || cycleMs >= BACKLOG_CYCLE_MS) {
+                completeProbe(saturated, nowMs, wallClockMs);
+            } else {
+                startPhase(Phase.OBSERVING, nowMs);
+            }
+            expiryMs = nowMs + IDLE_TIMEOUT_MS;
         }
         if (premature
                 && nowMs - lastRequestMs <= MAX_REQUEST_GAP_MS
@@ -104,51 +126,46 @@ public final class ProducerPacer {
         phaseBytes += sizeBytes;
         requestCount++;
         lastRequestMs = nowMs;
-        return nowMs < expiryMs;
+        return true;
     }
 
     /** Returns the {@code throttle_time_ms} of a response that is sent {@code latencyMs} after its request arrived. */
     public int computeThrottleTimeMs(long latencyMs, long nowMs, long wallClockMs) {
-        cycleMs = Math.clamp(Long.highestOneBit(4 * latencyMs), MIN_CYCLE_MS, MAX_CYCLE_MS);
-        return phase != Phase.OBSERVING && nowMs < phaseEndMs
-                ? (int) computeAlignedDelayMs(wallClockMs, cycleMs, MIN_PAUSE_MS)
-                : 0;
+        long requiredMs = Math.clamp(Long.highestOneBit(4 * latencyMs), MIN_CYCLE_MS, MAX_CYCLE_MS);
+        if (requiredMs >= cycleMs || nowMs - cycleConfirmationMs >= 2 * cycleMs) {
+            cycleMs = Math.max(requiredMs, cycleMs / 2);
+            cycleConfirmationMs = nowMs;
+        }
+        return phase == Phase.OBSERVING ? 0 : (int) computeAlignedDelayMs(wallClockMs, cycleMs, MIN_PAUSE_MS);
     }
 
-    private void completeWindow(long nowMs) {
-        if (prematureCount >= MIN_PREMATURE_COUNT && prematureCount * MAX_REQUESTS_PER_PREMATURE >= requestCount) {
-            expiryMs = nowMs + IDLE_TIMEOUT_MS;
-            if (nowMs >= nextProbeMs) {
-                unpacedBytesPerMs = computeBytesPerMs(nowMs);
-                startPhase(Phase.PROBING, nowMs, CYCLES_PER_PROBE * cycleMs);
-                return;
-            }
-        }
-        startPhase(Phase.OBSERVING, nowMs, WINDOW_MS);
+    /** Returns whether the producer is paced, or has recently sent a window of premature requests. */
+    public boolean isProducerExhausted(long nowMs) {
+        return phase != Phase.OBSERVING || nowMs < expiryMs;
     }
 
     private void completeProbe(boolean saturated, long nowMs, long wallClockMs) {
         if (computeBytesPerMs(nowMs) >= (saturated ? MIN_SATURATED_RATE_RATIO : MIN_RATE_RATIO) * unpacedBytesPerMs) {
-            startPhase(Phase.PACING, nowMs, computeAlignedDelayMs(wallClockMs, pacingMs, pacingMs / 2));
+            startPhase(Phase.PACING, nowMs);
+            pacingEndMs = nowMs + computeAlignedDelayMs(wallClockMs, pacingMs, pacingMs / 2);
             pacingMs = Math.min(2 * pacingMs, MAX_PACING_MS);
             backoffMs = MIN_BACKOFF_MS;
         } else {
-            startPhase(Phase.OBSERVING, nowMs, WINDOW_MS);
+            startPhase(Phase.OBSERVING, nowMs);
             nextProbeMs = nowMs + computeAlignedDelayMs(wallClockMs, backoffMs, backoffMs / 2);
             backoffMs = Math.min(BACKOFF_FACTOR * backoffMs, MAX_BACKOFF_MS);
             pacingMs = MIN_PACING_MS;
         }
-        expiryMs = phaseEndMs + IDLE_TIMEOUT_MS;
     }
 
     private double computeBytesPerMs(long nowMs) {
         return (double) phaseBytes / (double) (nowMs - phaseStartMs);
     }
 
-    private void startPhase(Phase nextPhase, long nowMs, long durationMs) {
+    private void startPhase(Phase nextPhase, long nowMs) {
         phase = nextPhase;
         phaseStartMs = nowMs;
-        phaseEndMs = nowMs + durationMs;
+
         phaseBytes = 0;
         requestCount = 0;
         prematureCount = 0;

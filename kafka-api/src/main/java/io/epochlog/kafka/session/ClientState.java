@@ -97,6 +97,11 @@ public abstract class ClientState implements ClientSession {
         }
     }
 
+    /** Its small requests are then no sign of a light producer. */
+    boolean isProducerExhausted() {
+        return pacer != null && pacer.isProducerExhausted(context.getLoop().getEventMs());
+    }
+
     public int computeProduceThrottleTimeMs(long requestStartMs) {
         long nowMs = context.getLoop().getEventMs();
         return pacer == null

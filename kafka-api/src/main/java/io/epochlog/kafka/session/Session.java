@@ -392,7 +392,7 @@ public final class Session extends ClientState {
         if (exchange.isProduce()) {
             light = light || Objects.requireNonNull(floodThrottle).isLight();
             // Only a successful request is delayable. A refusal says nothing about queues.
-            if (light && exchange.isDelayable()) {
+            if (light && exchange.isDelayable() && !isProducerExhausted()) {
                 long nowMs = context.getLoop().getEventMs();
                 registry.getFloodControl().recordLatency(nowMs - exchange.getStartMs(), nowMs);
             }

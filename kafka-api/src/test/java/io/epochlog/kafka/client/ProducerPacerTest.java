@@ -56,6 +56,34 @@ class ProducerPacerTest {
     }
 
     @Test
+    void detectsExhaustionFromFewRequestsPerSlowCommit() {
+        for (; nowMs < 400; nowMs += 100) {
+            assertThat(pacer.computeThrottleTimeMs(100, nowMs, nowMs)).isZero();
+            for (int count = 0; count < 3; count++) {
+                assertThat(pacer.recordRequest(REQUEST_BYTES, true, false, nowMs, nowMs))
+                        .isTrue();
+            }
+            if (pacer.isProducerExhausted(nowMs)) {
+                break;
+            }
+        }
+        assertThat(nowMs).isEqualTo(200);
+        assertThat(pacer.computeThrottleTimeMs(100, nowMs, nowMs)).isPositive();
+    }
+
+    @Test
+    void pacingEndsOnceCommitsAreFastAndRequestsLinger() {
+        latencyMs = 50;
+        measurePausedShare(10_000, EXHAUSTED);
+        long backlogEndMs = nowMs;
+        while (pacer.recordRequest(100 * REQUEST_BYTES, false, false, nowMs, nowMs)) {
+            nowMs += Math.max(5, pacer.computeThrottleTimeMs(2, nowMs, nowMs));
+            assertThat(nowMs - backlogEndMs).isLessThan(15_000);
+        }
+        assertThat(pacer.isProducerExhausted(nowMs)).isFalse();
+    }
+
+    @Test
     void brokersWithOtherMonotonicClocksEndTheirPausesTogether() {
         measurePausedShare(500, EXHAUSTED);
         ProducerPacer other = new ProducerPacer("producer-1", 70_000);
