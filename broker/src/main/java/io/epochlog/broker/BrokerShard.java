@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** One store with its replicas and client sessions. Confined to its own state thread, except where noted. */
 final class BrokerShard {
     /** What the heartbeats report about a shard. */
-    record Status(StoreStatus store, long appendStallMs, boolean saturated, long fetchDelayMs, long monotonicMs) {}
+    record Status(
+            StoreStatus store,
+            boolean spaceLow,
+            long appendStallMs,
+            boolean saturated,
+            long fetchDelayMs,
+            long monotonicMs) {}
 
     private final NodeRuntime runtime;
     private final ControllerChannel controller;
@@ -103,6 +109,7 @@ final class BrokerShard {
     private Status measureStatus() {
         return new Status(
                 new StoreStatus(store.getDurableWalPosition(), store.isDiskFull()),
+                store.isSpaceLow(),
                 store.getAppendStallMs(),
                 runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated(),
                 runtime.batchingDelay().getFetchDelayMs(),

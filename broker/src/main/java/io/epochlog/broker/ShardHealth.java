@@ -6,9 +6,11 @@ import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.api.LogStore;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The state of all stores and loops, for heartbeats and health checks. Confined to the thread of shard 0. */
 final class ShardHealth implements BrokerDiskStatus {
@@ -70,6 +72,16 @@ final class ShardHealth implements BrokerDiskStatus {
     @Override
     public long getFurtherFetchDelayMs() {
         return findMaximum(observation -> observation.status().fetchDelayMs());
+    }
+
+    @Override
+    public List<Integer> listLowSpaceShardIndexes() {
+        return Stream.concat(
+                        firstStore.isSpaceLow() ? Stream.of(0) : Stream.empty(),
+                        observations.entrySet().stream()
+                                .filter(entry -> entry.getValue().status().spaceLow())
+                                .map(Map.Entry::getKey))
+                .toList();
     }
 
     boolean isAnyDiskFull() {

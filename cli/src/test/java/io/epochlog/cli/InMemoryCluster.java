@@ -119,7 +119,8 @@ public final class InMemoryCluster implements OperatorTransport {
                         false,
                         declaredLostBrokerIds,
                         movedBrokerIds,
-                        fullShardIndexesByBroker);
+                        fullShardIndexesByBroker,
+                        null);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));

@@ -5,9 +5,12 @@ import io.epochlog.controller.admin.ControllerAddition;
 import io.epochlog.controller.admin.FeatureUpgrade;
 import io.epochlog.controller.admin.FirstOffsets;
 import io.epochlog.controller.admin.GroupProtections;
+import io.epochlog.controller.admin.HiddenDataRelease;
 import io.epochlog.controller.admin.ProducerIdBinding;
+import io.epochlog.controller.admin.RecordDeletions;
 import io.epochlog.controller.admin.RemoteOperations;
 import io.epochlog.controller.admin.SecurityOperations;
+import io.epochlog.controller.admin.TopicDeletions;
 import io.epochlog.controller.admin.TopicIdRetirement;
 import io.epochlog.controller.admin.TopicOperations;
 import io.epochlog.controller.admin.WriteFencing;
@@ -83,6 +86,9 @@ final class ActiveController {
     private final ReassignmentOperations reassignmentOperations;
     private final ProposalHandler proposals;
     private final TopicOperations topics;
+    private final TopicDeletions topicDeletions;
+    private final RecordDeletions recordDeletions;
+    private final HiddenDataRelease hiddenData;
     private final FirstOffsets firstOffsets;
     private final TopicIdRetirement topicIdRetirement;
     private final LeaderBalancer balancer;
@@ -146,14 +152,17 @@ final class ActiveController {
                 reassignments,
                 detector,
                 firstOffsets);
-        topics = new TopicOperations(
-                settings.limits(), this::createPlacer, detector::isDiskFull, elections, firstOffsets);
+        topics = new TopicOperations(settings.limits(), this::createPlacer, detector::isDiskFull, elections);
         topicIdRetirement =
                 new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         loadBalancer = new LoadBalancer(elections, detector, metrics, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         retentionTime = new RetentionTimeSource(runtime.loop());
+        topicDeletions = new TopicDeletions(firstOffsets, retentionTime::getTimeOrZeroMs);
+        recordDeletions = new RecordDeletions(retentionTime::getTimeOrZeroMs);
+        hiddenData = new HiddenDataRelease(
+                metrics, detector::getObservedMs, retentionTime::getTimeOrZeroMs, settings.batchRecordLimit());
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         fencing = new WriteFencing(reports, exits);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
@@ -167,11 +176,7 @@ final class ActiveController {
             unconfirmedBrokers.runRound(batch);
             rollbackGuard.runRound(batch);
         });
-        maintenanceTrigger = queue.createTrigger(batch -> {
-            membership.runMaintenance(batch);
-            topicIdRetirement.runRound(batch);
-            retentionTime.runRound(batch);
-        });
+        maintenanceTrigger = queue.createTrigger(this::runMaintenance);
         balanceTrigger = queue.createTrigger(batch -> {
             balancer.runRound(batch);
             loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
@@ -261,6 +266,10 @@ final class ActiveController {
         return retentionTime;
     }
 
+    HiddenDataRelease getHiddenData() {
+        return hiddenData;
+    }
+
     ExpiryDurability getExpiryDurability() {
         return expiryDurability;
     }
@@ -340,6 +349,15 @@ final class ActiveController {
                         });
     }
 
+    private void runMaintenance(WriteBatch batch) {
+        membership.runMaintenance(batch);
+        topicIdRetirement.runRound(batch);
+        if (BarrierTracker.canAddBarrier(batch.getImage())) {
+            hiddenData.runRound(batch);
+        }
+        retentionTime.runRound(batch);
+    }
+
     private void recordActivation(WriteBatch batch) {
         MetadataImage image = batch.getImage();
         if (image.getFeatureVersion() >= FeatureVersion.V2 && image.getHistory().getActivationId() != activationId) {
@@ -364,9 +382,15 @@ final class ActiveController {
                 reply = topics.createTopic(batch, create);
                 topicIdRetirement.recordCreation(batch.getImage(), create.topicId());
             }
-            case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(batch, delete.topicId());
+            case ControllerRequest.DeleteTopic delete -> topicDeletions.deleteTopic(batch, delete);
+            case ControllerRequest.UndeleteTopic undelete -> {
+                topicDeletions.undeleteTopic(batch, undelete);
+                topicIdRetirement.recordCreation(batch.getImage(), undelete.aliasId());
+            }
+            case ControllerRequest.ListHiddenTopics _ -> reply = topicDeletions.listHiddenTopics(batch.getImage());
             case ControllerRequest.AddPartitions add -> topics.addPartitions(batch, add);
-            case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(batch, alter);
+            case ControllerRequest.AlterTopicSettings alter ->
+                topics.alterSettings(batch, alter, retentionTime.getTimeOrZeroMs());
             case ControllerRequest.AlterAcls alter -> SecurityOperations.alterAcls(batch, alter);
             case ControllerRequest.AlterQuotas alter -> SecurityOperations.alterQuotas(batch, alter);
             case ControllerRequest.AlterUser alter -> SecurityOperations.alterUser(batch, alter);
@@ -399,11 +423,14 @@ final class ActiveController {
                 reassignments.setThrottle(batch, throttle.bytesPerSecond());
             case ControllerRequest.ListReassignments _ ->
                 reply = new ControllerReply.OriginalAssignments(batch.getState().getOriginalAssignments());
-            case ControllerRequest.AlterClusterSettings alter -> topics.alterClusterSettings(batch, alter);
+            case ControllerRequest.AlterClusterSettings alter ->
+                topics.alterClusterSettings(batch, alter, retentionTime.getTimeOrZeroMs());
             case ControllerRequest.SetProtection protection -> GroupProtections.setProtection(batch, protection);
             case ControllerRequest.RegisterBucket register -> RemoteOperations.registerBucket(batch, register);
             case ControllerRequest.CommitRemotePointer commit -> RemoteOperations.commitPointer(batch, commit);
-            case ControllerRequest.DeleteRecords delete -> topics.deleteRecords(batch, delete);
+            case ControllerRequest.DeleteRecords delete -> recordDeletions.deleteRecords(batch, delete);
+            case ControllerRequest.UndeleteRecords undelete -> RecordDeletions.undeleteRecords(batch, undelete);
+            case ControllerRequest.PurgeRecords purge -> RecordDeletions.purgeRecords(batch, purge);
             case ControllerRequest.ExpireRecords expire -> expireRecords(batch, expire);
             case ControllerRequest.CancelDecommission cancel ->
                 reassignmentOperations.cancelDecommission(batch, cancel.brokerId());
@@ -424,7 +451,7 @@ final class ActiveController {
         if (upgrade.mayHaveLiveOldBroker(batch.getImage())) {
             batch.addBarrier();
         }
-        request.expiries().forEach(expiry -> topics.expireRecords(batch, expiry));
+        request.expiries().forEach(expiry -> recordDeletions.expireRecords(batch, expiry));
     }
 
     private void finalizeUpgrade(WriteBatch batch) {
@@ -505,7 +532,8 @@ final class ActiveController {
                                 batch.getState().getEvidence(brokerId).declaredLost())
                         .toList(),
                 ExitEvidence.listAwaitedMovedIds(batch.getState()),
-                fullShardIndexesByBroker);
+                fullShardIndexesByBroker,
+                hiddenData.findRecentRelease(batch));
     }
 
     private ReplicaPlacer createPlacer(ControllerState state) {

@@ -123,8 +123,7 @@ public final class ControllerWarmUp {
                 ControllerSettings.DEFAULTS.limits(),
                 current -> new ReplicaPlacer(current, ControllerSettings.DEFAULTS.peerLimit(), new SplittableRandom(1)),
                 detector::isDiskFull,
-                elections,
-                firstOffsets);
+                elections);
         for (int index = 0; index < TOPIC_COUNT; index++) {
             ControllerRequest.CreateTopic request = new ControllerRequest.CreateTopic(
                     new UUID(-index, index + 1),

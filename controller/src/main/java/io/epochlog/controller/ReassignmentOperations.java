@@ -124,7 +124,7 @@ final class ReassignmentOperations {
     /** A replica needs space on its shard, or on any if it has no online one. */
     private boolean canStoreReplica(WriteBatch batch, PartitionId partitionId, int brokerId) {
         BrokerProfile profile = batch.getBroker(brokerId).profile();
-        int shardIndex = RequestException.requireTopic(batch.getImage(), partitionId.topicId())
+        int shardIndex = RequestException.requireStoredTopic(batch.getImage(), partitionId.topicId())
                         .isInternal()
                 ? 0
                 : batch.getPartition(partitionId).getFinalShardIndex(brokerId);

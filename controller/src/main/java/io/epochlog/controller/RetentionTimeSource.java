@@ -9,6 +9,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord.SetRetentionCheckpoint;
 import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.RetentionTimeSample;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.HashMap;
@@ -27,9 +28,6 @@ final class RetentionTimeSource {
     /** A failover loses at most this, besides its duration. These log entries do not reach the brokers. */
     private static final long COMMIT_INTERVAL_MS = 5_000;
 
-    /** A recovery from the brokers' metadata loses at most this, besides its duration. */
-    private static final long CHECKPOINT_INTERVAL_MS = 600_000;
-
     private static final int ROUNDS_PER_WARNING = 60;
 
     private final EventLoop loop;
@@ -46,6 +44,11 @@ final class RetentionTimeSource {
     /** Requires that the image has a checkpoint. */
     long getTimeMs() {
         return loop.getMonotonicMs() + offsetMs;
+    }
+
+    /** Returns 0 until the time has begun. */
+    long getTimeOrZeroMs() {
+        return started ? getTimeMs() : 0;
     }
 
     void recordWallClock(BrokerIncarnation broker, long timeMs) {
@@ -96,7 +99,7 @@ final class RetentionTimeSource {
                 .mapToLong(broker -> reportedTimesMs.getOrDefault(broker, 0L))
                 .min()
                 .orElse(0);
-        if (timeMs > 0 && timeMs < Long.MAX_VALUE && canAddBarrier(image)) {
+        if (timeMs > 0 && timeMs < Long.MAX_VALUE && BarrierTracker.canAddBarrier(image)) {
             proposeCheckpoint(batch, timeMs);
             beginTime(batch, new SetRetentionCheckpoint(timeMs, false));
             batch.addCommitCallback(
@@ -121,8 +124,8 @@ final class RetentionTimeSource {
         MetadataImage image = batch.getImage();
         SetRetentionCheckpoint checkpoint = image.getRetentionCheckpoint();
         if (pendingCheckpoint == null) {
-            if ((!checkpoint.inUse() || getTimeMs() - checkpoint.timeMs() >= CHECKPOINT_INTERVAL_MS)
-                    && canAddBarrier(image)) {
+            if ((!checkpoint.inUse() || getTimeMs() - checkpoint.timeMs() >= RetentionTimeSample.CHECKPOINT_INTERVAL_MS)
+                    && BarrierTracker.canAddBarrier(image)) {
                 proposeCheckpoint(batch, getTimeMs());
             }
         } else if (image.getHistory().stableBarrier() >= pendingCheckpoint.barrier()) {
@@ -134,11 +137,6 @@ final class RetentionTimeSource {
     private void proposeCheckpoint(WriteBatch batch, long timeMs) {
         batch.addBarrier();
         pendingCheckpoint = new PendingCheckpoint(batch.getImage().getHistory().lastBarrier(), timeMs);
-    }
-
-    /** Deletions and some new leaders wait while a barrier is not stable. */
-    private static boolean canAddBarrier(MetadataImage image) {
-        return image.getHistory().isStable() && BarrierTracker.hasLiveMajority(image);
     }
 
     private record PendingCheckpoint(long barrier, long timeMs) {}

@@ -80,7 +80,8 @@ class MessageFuzzTest {
                         broker.walPosition,
                         0,
                         false,
-                        Map.of(1, new StoreStatus(broker.walPosition, false))),
+                        Map.of(1, new StoreStatus(broker.walPosition, false)),
+                        List.of(1)),
                 FeatureVersion.LATEST);
         broker.node.kill();
         PeerNetwork network = broker.node.start().network();

@@ -67,7 +67,7 @@ class StateLimitsTest {
     void retiredIdStaysDeletedWithoutTombstone() {
         UUID deletedId = createTopic("deleted");
         UUID keptId = createTopic("kept");
-        cluster.sendRequest(new ControllerRequest.DeleteTopic(deletedId));
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(deletedId, true));
         cluster.runForMs(RETIREMENT_MS);
 
         List<MetadataRecord> records = cluster.getImage().toRecords();
@@ -150,7 +150,7 @@ class StateLimitsTest {
         UUID lostId = TopicIds.generateId(cluster.getImage(), random);
         cluster.failOverController();
         UUID laterId = createTopic("later");
-        cluster.sendRequest(new ControllerRequest.DeleteTopic(laterId));
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(laterId, true));
         cluster.runForMs(RETIREMENT_MS);
 
         MetadataImage recovered = ControllerState.restoreFrom(
@@ -174,6 +174,9 @@ class StateLimitsTest {
         assertRefused(createRequest(cluster.createTopicId(), "refused", 1), "topicCount=4");
 
         cluster.sendRequest(new ControllerRequest.DeleteTopic(largeId));
+        assertRefused(createRequest(cluster.createTopicId(), "refused", 1), "includes 1 deleted topics");
+
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(largeId, true));
 
         assertThat(cluster.sendRequest(createRequest(cluster.createTopicId(), "accepted", 8)))
                 .isInstanceOf(ControllerReply.TopicCreated.class);

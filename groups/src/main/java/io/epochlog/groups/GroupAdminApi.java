@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.common.Responses;
 import io.epochlog.groups.group.GroupMachine;
@@ -10,6 +11,7 @@ import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -105,6 +107,18 @@ final class GroupAdminApi {
                         new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results))));
     }
 
+    void listDeletedOffsets(String groupId, Consumer<Optional<List<DeletedOffset>>> callback) {
+        router.submitRequest(
+                groupId,
+                new PendingRequest<Optional<List<DeletedOffset>>>(
+                                (coordinatorPartition, reply) -> reply.complete(Optional.of(coordinatorPartition
+                                        .getRestorableOffsets()
+                                        .listDeletedOffsets(groupId))),
+                                _ -> Optional.empty(),
+                                callback)
+                        .requireConfirmation());
+    }
+
     /**
      * An admin client falls back to DescribeGroups for a classic group, and fails if that group has migrated meanwhile. The
      * migration is therefore described as a rebalance, in which members have no assignments.
@@ -158,8 +172,9 @@ final class GroupAdminApi {
                 && coordinatorPartition.getDeletionMarkerCount(groupId) > 0) {
             result.setErrorCode(Errors.NONE.code());
         }
-        if (result.errorCode() == Errors.NONE.code()) {
+        if (result.errorCode() == Errors.NONE.code() || result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()) {
             coordinatorPartition.getSuccessorOffsets().handleGroupDeletion(groupId);
+            coordinatorPartition.getRestorableOffsets().handleGroupDeletion(groupId);
         }
         return result;
     }

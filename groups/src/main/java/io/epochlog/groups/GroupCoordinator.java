@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.api.GroupService;
 import io.epochlog.groups.api.GroupSettings;
@@ -14,6 +15,8 @@ import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionReply;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.node.NodeRuntime;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -83,6 +86,11 @@ public final class GroupCoordinator implements GroupService {
     /** Returns the transaction coordinator, which keeps its state in the same offsets partitions. */
     public TransactionService getTransactionService() {
         return transactions;
+    }
+
+    @Override
+    public void listDeletedOffsets(String groupId, Consumer<Optional<List<DeletedOffset>>> callback) {
+        admin.listDeletedOffsets(groupId, callback);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.api.TopicFilter;
@@ -16,6 +17,7 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.UndeleteState;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -128,6 +131,39 @@ public final class CoordinatorFixture {
                 new MetadataRecord.SetFeatureVersion(FeatureVersion.V4),
                 new MetadataRecord.PutDeletedName(name, endOffset, image.getIndex() + 1),
                 new MetadataRecord.RemoveTopic(image.findTopic(name).id())));
+    }
+
+    /** Hides a topic as a controller does, and returns it. */
+    public Topic hideTopic(String name, long endOffset) {
+        Topic topic = image.findTopic(name);
+        long index = image.getIndex() + 1;
+        applyRecords(List.of(
+                new MetadataRecord.SetFeatureVersion(FeatureVersion.V4),
+                new MetadataRecord.PutDeletedName(name, endOffset, index),
+                new MetadataRecord.PutTopic(
+                        topic.id(),
+                        name,
+                        topic.config(),
+                        0,
+                        topic.getUndeleteState().withDeletion(index, 1))));
+        return topic;
+    }
+
+    /** Takes the result of {@link #hideTopic}. */
+    public void undeleteTopic(Topic topic, String name) {
+        UndeleteState state = topic.getUndeleteState();
+        applyRecords(List.of(new MetadataRecord.PutTopic(
+                topic.id(),
+                name,
+                topic.config(),
+                0,
+                name.equals(topic.name()) ? state : state.withAlias(new UUID(6, image.getIndex())))));
+    }
+
+    public List<DeletedOffset> listDeletedOffsets(String groupId) {
+        CompletableFuture<Optional<List<DeletedOffset>>> result = new CompletableFuture<>();
+        runtime.loop().execute(() -> coordinator.listDeletedOffsets(groupId, result::complete));
+        return awaitResponse(result).orElseThrow();
     }
 
     /** Creates a topic as a controller does after a deletion. Before release 0.4.0, {@code firstOffset} was 0. */

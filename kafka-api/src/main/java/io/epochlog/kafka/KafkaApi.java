@@ -111,7 +111,7 @@ public final class KafkaApi {
             apis.registerDecoder(
                     apiKey, apiKey == ApiKeys.OFFSET_COMMIT ? StartMode.PIPELINED : StartMode.SERIAL, groupHandler);
         }
-        apis.registerOperatorDecoder(new OperatorHandler(context));
+        apis.registerOperatorDecoder(new OperatorHandler(context, groups));
     }
 
     /** Creates a further shard. */

@@ -247,7 +247,7 @@ public final class ReplicaManager implements LocalReplicas {
                 .forEachLeader(leader -> offsets.put(
                         leader.getPartitionId(),
                         bound == RetentionRequest.Bound.LOG_START
-                                ? leader.getLogStartOffset()
+                                ? leader.getVisibleStartOffset()
                                 : leader.getLog().getHighWatermark())));
         offsets.values().removeIf(offset -> offset == 0);
         return offsets;

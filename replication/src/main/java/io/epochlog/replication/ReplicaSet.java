@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas of one shard in one incarnation: gives each the role that the metadata assigns, and deletes data (R12). */
@@ -107,10 +108,12 @@ final class ReplicaSet {
                 topicsRemoved = true;
             }
         }
+        reportHiddenEnds(update);
         if (topicsRemoved) {
             context.store().listPartitions().stream()
                     .filter(partitionId -> image.isTopicDeleted(partitionId.topicId()))
                     .forEach(partitionId -> {
+                        closeRole(partitionId, -1);
                         reportDeletedEnd(image, partitionId);
                         deleteReplica(partitionId, -1);
                     });
@@ -147,7 +150,9 @@ final class ReplicaSet {
     private void applySettings(MetadataUpdate update, UUID topicId) {
         Topic topic = update.image().findTopic(topicId);
         Topic previousTopic = update.previousImage().findTopic(topicId);
-        if (topic != null && previousTopic != null && !topic.config().equals(previousTopic.config())) {
+        if (topic != null
+                && previousTopic != null
+                && (!topic.config().equals(previousTopic.config()) || topic.isHidden() != previousTopic.isHidden())) {
             applyTopic(update.image(), topic);
         }
     }
@@ -288,14 +293,30 @@ final class ReplicaSet {
         }
     }
 
-    /** R12: the topic's successor starts above this offset. The role ends first, so that no later record commits. */
+    /** R17: hiding a topic ends each of its epochs, and no client writes to the later ones. */
+    private void reportHiddenEnds(MetadataUpdate update) {
+        for (MetadataRecord record : update.records()) {
+            if (record instanceof MetadataRecord.PutTopic put) {
+                Topic topic = update.image().findTopic(put.topicId());
+                Topic previous = update.previousImage().findTopic(put.topicId());
+                if (topic != null
+                        && previous != null
+                        && topic.getUndeleteState().deletionIndex()
+                                > previous.getUndeleteState().deletionIndex()) {
+                    IntStream.range(0, topic.partitions().size())
+                            .forEach(index -> reportDeletedEnd(update.image(), new PartitionId(topic.id(), index)));
+                }
+            }
+        }
+    }
+
+    /** R12: the topic's successor starts above this offset. The role must have ended, so that no later record commits in its epoch. */
     private void reportDeletedEnd(MetadataImage image, PartitionId partitionId) {
         Replica replica = replicas.get(partitionId);
         if (replica != null && !replica.isRewriting() && image.getFeatureVersion() >= FeatureVersion.V4) {
-            replica.closeRole(-1);
             context.proposals()
                     .sendOnce(new PartitionProposal.ReportDeletedEnd(
-                            partitionId, replica.getLog().getLogEndOffset()));
+                            partitionId, replica.getLog().getLogEndOffset(), image.getIndex()));
         }
     }
 

@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.client.SimulatedClient;
@@ -12,6 +13,7 @@ import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -28,6 +30,7 @@ final class OperatorActions {
     private final ReplicaChecker checker;
     private final SimulatedClient client;
     private final RecreationFault recreation;
+    private final UndeleteFault undeletion;
 
     OperatorActions(SimulatedCluster cluster, Topic topic, ReplicaChecker checker) {
         this.cluster = cluster;
@@ -37,6 +40,7 @@ final class OperatorActions {
         random = simulation.getRandom();
         client = new SimulatedClient(cluster, topic.name());
         recreation = new RecreationFault(cluster, this::sendRequest);
+        undeletion = new UndeleteFault(cluster);
     }
 
     /** The process ends after its handover. It is started again at once if faults have ended meanwhile. */
@@ -78,6 +82,10 @@ final class OperatorActions {
             return;
         }
         CommittedLog committed = checker.getCommittedLog(partitionId);
+        if (!state.hiddenRanges().isEmpty() && random.nextBoolean()) {
+            resolveHiddenRecords(partitionId, state.getVisibleStartOffset());
+            return;
+        }
         long offset = random.nextLong(committed.getEndOffset() + 1);
         checker.getDeletionChecker().recordDeletionRequest(partitionId, offset);
         DeleteRecordsRequestData request = new DeleteRecordsRequestData()
@@ -101,6 +109,16 @@ final class OperatorActions {
         });
     }
 
+    /** R17. */
+    private void resolveHiddenRecords(PartitionId partitionId, long startOffset) {
+        if (random.nextBoolean()) {
+            checker.getCommittedLog(partitionId).recordUndeletionRequest(startOffset);
+            sendRequest(new ControllerRequest.UndeleteRecords(Map.of(partitionId, startOffset)));
+        } else {
+            sendRequest(new ControllerRequest.PurgeRecords(Map.of(partitionId, startOffset)));
+        }
+    }
+
     /** No client uses the added partitions, but they must become healthy like any other. */
     void changeTopics() {
         Topic current = cluster.getImage().findTopic(topic.id());
@@ -110,7 +128,11 @@ final class OperatorActions {
                     topic.id(), partitionCount, partitionCount + 1, List.of(), false));
             return;
         }
-        recreation.injectFault();
+        if (cluster.getImage().getFeatureVersion() >= FeatureVersion.V4 && random.nextBoolean()) {
+            undeletion.injectFault();
+        } else {
+            recreation.injectFault();
+        }
     }
 
     private void sendRequest(ControllerRequest request) {

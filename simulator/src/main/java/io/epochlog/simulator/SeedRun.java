@@ -210,6 +210,12 @@ public final class SeedRun {
         if (tiering != null) {
             settings.putAll(tiering.drawTopicSettings());
         }
+        if (variant.initialFeatureVersion() >= FeatureVersion.V4) {
+            // Most deletions become final within the seed.
+            settings.put(
+                    "undelete.retention.ms",
+                    List.of("0", "0", "1000", "86400000").get(random.nextInt(4)));
+        }
         return settings;
     }
 

@@ -294,7 +294,12 @@ public final class WalLogStore implements LogStore {
     public void deleteLog(PartitionId partitionId) {
         if (logs.remove(partitionId) != null) {
             journal.applyEntry(new WalEntry.DeleteLog(partitionId));
-            journal.getCheckpointer().requestCleanup();
+            if (isSpaceLow()) {
+                // R17: the controller purges further hidden topics until this store reports space.
+                journal.getCheckpointer().requestCheckpoint(() -> {});
+            } else {
+                journal.getCheckpointer().requestCleanup();
+            }
         }
     }
 
@@ -351,6 +356,11 @@ public final class WalLogStore implements LogStore {
     @Override
     public long getUsableDiskBytes() {
         return diskSpace.getUsableBytes();
+    }
+
+    @Override
+    public boolean isSpaceLow() {
+        return diskSpace.isSpaceLow();
     }
 
     @Override

@@ -71,7 +71,7 @@ final class TieredLog implements RemoteLog {
     public void extendLookup(
             long timestampMs, long localStartOffset, TimestampLookup localResult, Consumer<TimestampLookup> callback) {
         TimestampLookup interrupted = new TimestampLookup.Interrupted();
-        long startOffset = leader.getDeletedOffset();
+        long startOffset = Math.max(leader.getDeletedOffset(), leader.getVisibleStartOffset());
         if (localResult instanceof TimestampLookup.Interrupted
                 || !deletionStable
                 || !coversOffsetsBelow(localStartOffset)) {
@@ -93,7 +93,10 @@ final class TieredLog implements RemoteLog {
                     result -> callback.accept(
                             result == null
                                             || (result instanceof TimestampLookup.Found found
-                                                    && found.offset() < leader.getDeletedOffset())
+                                                    && found.offset()
+                                                            < Math.max(
+                                                                    leader.getDeletedOffset(),
+                                                                    leader.getVisibleStartOffset()))
                                     ? interrupted
                                     : result));
         }

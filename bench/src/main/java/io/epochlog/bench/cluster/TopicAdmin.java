@@ -19,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -29,6 +31,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.RetriableException;
 
@@ -204,11 +207,27 @@ public final class TopicAdmin implements AutoCloseable {
     public void deleteTopicsAndGroups() {
         KafkaFuture<Void> groupDeletion = requestGroupDeletion();
         List<String> topicNames = listTopicNames();
+        disableUndelete(topicNames);
         awaitResult(
                 "delete the topics " + names.getTopicName(0) + " to " + topicNames.getLast(),
                 admin.deleteTopics(topicNames).all(),
                 DELETE_TIMEOUT);
         awaitGroupDeletion(groupDeletion);
+    }
+
+    /** A run's topics must not occupy the cluster after it. Kafka, which has no such setting, refuses this. */
+    private void disableUndelete(List<String> topicNames) {
+        List<AlterConfigOp> change =
+                List.of(new AlterConfigOp(new ConfigEntry("undelete.retention.ms", "0"), AlterConfigOp.OpType.SET));
+        KafkaFuture<Void> result = admin.incrementalAlterConfigs(topicNames.stream()
+                        .collect(Collectors.toMap(
+                                name -> new ConfigResource(ConfigResource.Type.TOPIC, name), _ -> change)))
+                .all();
+        try {
+            awaitResult("disable undelete", result, DELETE_TIMEOUT);
+        } catch (BenchException _) {
+            // The deletion reports every failure that matters.
+        }
     }
 
     /** Deletes those groups that are empty. */

@@ -5,6 +5,10 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.cli.reassignment.ReassignmentStatus;
 import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.launcher.Polling;
+import io.epochlog.metadata.control.HiddenTopic;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -56,8 +60,26 @@ final class BrokerDecommissionCommand extends AdminCommand {
             throw new CommandException("broker %d still has %d replicas, because their moves were cancelled"
                     .formatted(brokerId, replicaCount));
         }
+        awaitHiddenTopics();
         printState(
                 "empty", "Broker %d has no replicas. Once it is stopped, the cluster forgets it.".formatted(brokerId));
+    }
+
+    /** Kafka's listing of reassignments omits deleted topics, whose replicas move too. */
+    private void awaitHiddenTopics() {
+        List<String> names = Polling.pollUntil(
+                connection.getTimeout(),
+                Duration.ofSeconds(1),
+                () -> ClusterView.queryCluster(connection, ClusterView::fetchHiddenTopics).stream()
+                        .filter(topic -> topic.brokerIds().contains(brokerId))
+                        .map(HiddenTopic::name)
+                        .toList(),
+                List::isEmpty);
+        if (!names.isEmpty()) {
+            throw new CommandException(("broker %d still has replicas of the deleted topics %s, which are moving too;"
+                            + " run this command again, or 'epochlog topic delete --purge' for them")
+                    .formatted(brokerId, names));
+        }
     }
 
     private void cancelDecommissioning(Admin admin) throws ExecutionException, InterruptedException {

@@ -137,7 +137,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
         RecoveryReport report = new RecoveryReport(
                 result.generation(),
                 result.sourceNodeId(),
-                (int) image.getTopics().stream()
+                (int) image.listVisibleTopics().stream()
                         .filter(topic -> !topic.isInternal())
                         .count(),
                 image.getSecurity().getUserNames().size(),

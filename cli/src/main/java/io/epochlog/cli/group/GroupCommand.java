@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
             GroupCommand.ListCommand.class,
             GroupCommand.DescribeCommand.class,
             GroupCommand.DeleteCommand.class,
+            GroupUndeleteCommand.class,
             GroupResetOffsetsCommand.class,
             GroupProtectionCommand.ProtectCommand.class,
             GroupProtectionCommand.UnprotectCommand.class,

@@ -109,7 +109,7 @@ public abstract class GroupProtectionCommand implements Runnable {
                                 // With remote storage, a replica reports only its local start.
                                 .filter(_ -> !topic.config().isRemoteStorageEnabled())
                                 .map(ReplicaState::logStartOffset)
-                                .reduce(state.minLogStartOffset(), Math::max));
+                                .reduce(state.getVisibleStartOffset(), Math::max));
             }
             logStarts.values().removeIf(offset -> offset == 0);
             return logStarts.isEmpty() ? Optional.empty() : requestRelease(cluster, topic, logStarts);

@@ -6,6 +6,7 @@ import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.EarlyRelease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param fullShardIndexesByBroker empty if the controller runs an earlier release
  * @param declaredLostBrokerIds the brokers that no election waits for; empty below feature version 4
  * @param movedBrokerIds the brokers whose earlier processes on other hosts keep partitions from electing a leader
+ * @param lastEarlyRelease the latest purge of deleted data for lack of space, if it was within 24 hours
  * @param error why {@code activeId} is null
  */
 public record ControllerHealth(
@@ -29,6 +31,7 @@ public record ControllerHealth(
         @JsonIgnore Map<Integer, List<Integer>> fullShardIndexesByBroker,
         @JsonIgnore List<Integer> declaredLostBrokerIds,
         List<Integer> movedBrokerIds,
+        @Nullable EarlyRelease lastEarlyRelease,
         @Nullable String error) {
     /** Longer than a controller failover. */
     private static final int MAX_TIMEOUT_MS = 3_000;
@@ -46,6 +49,7 @@ public record ControllerHealth(
                     quorum.fullShardIndexesByBroker(),
                     quorum.declaredLostBrokerIds(),
                     quorum.movedBrokerIds(),
+                    quorum.lastEarlyRelease(),
                     null);
         } catch (CommandException e) {
             return createUnknown(e.getMessage());
@@ -53,7 +57,7 @@ public record ControllerHealth(
     }
 
     public static ControllerHealth createUnknown(@Nullable String error) {
-        return new ControllerHealth(null, List.of(), List.of(), List.of(), Map.of(), List.of(), List.of(), error);
+        return new ControllerHealth(null, List.of(), List.of(), List.of(), Map.of(), List.of(), List.of(), null, error);
     }
 
     /** Returns whether the broker's replica of {@code partition} is on a full disk. */

@@ -7,6 +7,7 @@ import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.RefusedProducer;
 import io.epochlog.launcher.ClusterHealth;
+import io.epochlog.metadata.control.EarlyRelease;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -55,6 +56,12 @@ public record HealthReport(
     /** Adds the commands that end the waits of elections. {@code connectionArguments} are as a shell reads them. */
     public String formatWithCommands(String connectionArguments) {
         StringBuilder text = new StringBuilder(formatSummary());
+        EarlyRelease release = controllers.lastEarlyRelease();
+        if (release != null) {
+            text.append(
+                    "\ndeleted data was purged early in the last 24 hours, because a disk was filling: last of topic %s, for broker %d"
+                            .formatted(release.topicName(), release.brokerId()));
+        }
         for (RefusedProducer producer : refusedProducers) {
             text.append("\nrefused producer: %s, topic %s: %s"
                     .formatted(

@@ -12,6 +12,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.HiddenTopic;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -208,6 +209,13 @@ public final class ClusterView {
     public List<Topic> fetchConfirmedTopics() {
         requireCurrentMetadata();
         return fetchAllTopics();
+    }
+
+    /** Returns the deleted topics that can be undeleted, the oldest deletion first. */
+    public List<HiddenTopic> fetchHiddenTopics() {
+        return castResponse(
+                        sendToAnyBroker(new OperatorRequest.ListHiddenTopics()), OperatorResponse.HiddenTopics.class)
+                .topics();
     }
 
     public int fetchFeatureVersion() {

@@ -47,7 +47,9 @@ public final class LeaderClient implements RestoreTarget {
         this.timeout = timeout;
         this.topic = topic;
         this.partitionIndex = partitionIndex;
-        topicId = new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
+        topicId = new Uuid(
+                topic.getClientId().getMostSignificantBits(),
+                topic.getClientId().getLeastSignificantBits());
     }
 
     @Override

@@ -154,7 +154,16 @@ public final class QuarantineCatalog {
         if (log == null || log.history().isEmpty() || log.history().getLast().epoch() < state.lastForcedEpoch()) {
             throw new CommandException("no leader serves the partition");
         }
-        return log;
+        // R17: no Fetch returns hidden records.
+        long startOffset = Math.max(log.logStartOffset(), Math.min(state.getVisibleStartOffset(), log.highWatermark()));
+        return new ReplicaState(
+                log.partitionId(),
+                log.history(),
+                startOffset,
+                log.highWatermark(),
+                log.logEndOffset(),
+                log.durablePosition(),
+                log.sizeBytes());
     }
 
     private List<QuarantineFile> listFiles(Topic topic, int index) {

@@ -33,14 +33,17 @@ import picocli.CommandLine.Spec;
 /** Topic administration through the stock admin client. */
 @Command(
         name = "topic",
-        description = "Create, list, describe, alter and delete topics.",
+        description = "Create, list, describe, alter, delete and undelete topics.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             TopicCommand.CreateCommand.class,
             TopicCommand.ListCommand.class,
             TopicCommand.DescribeCommand.class,
             TopicAlterCommand.class,
-            TopicCommand.DeleteCommand.class
+            TopicDeletionCommands.DeleteCommand.class,
+            TopicDeletionCommands.UndeleteCommand.class,
+            HiddenRecordsCommand.UndeleteCommand.class,
+            HiddenRecordsCommand.PurgeCommand.class
         })
 public final class TopicCommand {
     record TopicSummary(String name, String id, int partitionCount, int replicationFactor, boolean internal) {
@@ -137,8 +140,15 @@ public final class TopicCommand {
         @Option(names = "--internal", description = "Include internal topics.")
         boolean includesInternalTopics;
 
+        @Option(names = "--deleted", description = "List the deleted topics that can be undeleted instead.")
+        boolean listsDeletedTopics;
+
         @Override
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
+            if (listsDeletedTopics) {
+                TopicDeletionCommands.printHiddenTopics(connection, output);
+                return;
+            }
             List<TopicSummary> topics =
                     Topics.describeAllTopics(admin, new ListTopicsOptions().listInternal(includesInternalTopics))
                             .stream()
@@ -202,19 +212,6 @@ public final class TopicCommand {
 
         private static List<Integer> listIds(List<Node> nodes) {
             return nodes.stream().map(Node::id).toList();
-        }
-    }
-
-    @Command(name = "delete", description = "Delete a topic, its records and its committed offsets.")
-    static final class DeleteCommand extends AdminCommand {
-        @Parameters(paramLabel = "TOPIC", description = "Topic name.")
-        String name;
-
-        @Override
-        protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
-            TopicQueries.describeTopic(admin, name);
-            admin.deleteTopics(List.of(name)).all().get();
-            output.print(Map.of("deleted", name), () -> "Deleted topic " + name + ".");
         }
     }
 }

@@ -107,7 +107,8 @@ class TopFrameTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                new ControllerHealth(1000, List.of(1000), List.of(), List.of(), Map.of(), List.of(), List.of(), null));
+                new ControllerHealth(
+                        1000, List.of(1000), List.of(), List.of(), Map.of(), List.of(), List.of(), null, null));
         List<ClientUsage> clients =
                 List.of(new ClientUsage(new ClientName("gate", "\033[2J"), "10.0.0.1", 10, 300, 40));
         return new TopSample(

@@ -66,11 +66,13 @@ public final class ChangeOrder {
             case ControllerRequest.CreateTopic create
             when !create.validateOnly() && state.getImage().findTopic(create.name()) == null ->
                 addChange(describeTopic(create.name()), create.topicId());
-            case ControllerRequest.DeleteTopic(UUID topicId) ->
-                findTopicName(topicId).ifPresent(name -> {
+            case ControllerRequest.DeleteTopic delete ->
+                findTopicName(delete.topicId()).ifPresent(name -> {
                     addChange(describeTopic(name), request);
                     addChange(describeDeletion(name), request);
                 });
+            case ControllerRequest.UndeleteTopic undelete
+            when findTopicName(undelete.topicId()).isEmpty() -> addChange(describeTopic(undelete.name()), request);
             case ControllerRequest.AlterTopicSettings alter
             when !alter.validateOnly() -> {
                 Map<String, String> values = new TreeMap<>(alter.settings());
@@ -190,7 +192,9 @@ public final class ChangeOrder {
     }
 
     private Optional<String> findTopicName(UUID topicId) {
-        return Optional.ofNullable(state.getImage().findTopic(topicId)).map(Topic::name);
+        return Optional.ofNullable(state.getImage().findTopic(topicId))
+                .filter(topic -> !topic.isHidden())
+                .map(Topic::name);
     }
 
     private static String describeTopic(String name) {

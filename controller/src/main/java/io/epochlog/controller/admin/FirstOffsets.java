@@ -117,7 +117,9 @@ public final class FirstOffsets {
     public void handleReport(WriteBatch batch, BrokerIncarnation sender, ReportDeletedEnd report) {
         Deletion deletion = deletionsByTopicId.get(report.partitionId().topicId());
         int index = report.partitionId().index();
+        // R17: a report can be from an earlier deletion of a topic that was undeleted and written to since.
         if (deletion != null
+                && isReportCurrent(deletion, report)
                 && deletion.unreportedIsrs.getOrDefault(index, List.of()).contains(sender)) {
             deletion.unreportedIsrs.remove(index);
             deletion.endOffset = Math.max(deletion.endOffset, report.endOffset());
@@ -138,6 +140,10 @@ public final class FirstOffsets {
                 .takeWhile(deletion -> clockMs.getAsLong() >= deletion.deadlineMs)
                 .toList()
                 .forEach(this::finishDeletion);
+    }
+
+    private static boolean isReportCurrent(Deletion deletion, ReportDeletedEnd report) {
+        return report.imageIndex() >= deletion.bound.deletionIndex();
     }
 
     private void lowerBoundIfReported(WriteBatch batch, Deletion deletion) {

@@ -5,7 +5,6 @@ import io.epochlog.controller.common.RequestException;
 import io.epochlog.controller.common.ShardPredicate;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.LeaderElections;
-import io.epochlog.controller.election.PartitionTransitions;
 import io.epochlog.controller.placement.ReplicaPlacer;
 import io.epochlog.controller.placement.ShardPlacer;
 import io.epochlog.controller.placement.TopicValidation;
@@ -18,6 +17,7 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.UndeleteState;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
@@ -34,7 +34,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Creates, changes and deletes topics. Confined to the state thread. A resend of each request is harmless. */
+/** Creates and changes topics. Confined to the state thread. A resend of each request is harmless. */
 public final class TopicOperations {
     /** Bounds the time for which one request occupies the state thread. */
     private static final int MAX_PARTITIONS_PER_REQUEST = 10_000;
@@ -44,16 +44,13 @@ public final class TopicOperations {
     private final Function<ControllerState, ReplicaPlacer> placerFactory;
     private final ShardPredicate isDiskFull;
     private final LeaderElections elections;
-    private final FirstOffsets firstOffsets;
     private final ControllerSettings.StateLimits limits;
 
     public TopicOperations(
             ControllerSettings.StateLimits limits,
             Function<ControllerState, ReplicaPlacer> placerFactory,
             ShardPredicate isDiskFull,
-            LeaderElections elections,
-            FirstOffsets firstOffsets) {
-        this.firstOffsets = firstOffsets;
+            LeaderElections elections) {
         this.limits = limits;
         this.placerFactory = placerFactory;
         this.isDiskFull = isDiskFull;
@@ -72,15 +69,14 @@ public final class TopicOperations {
             throw new RequestException(
                     ControllerError.TOPIC_ALREADY_EXISTS, "topic '" + request.name() + "' already exists");
         }
-        if (image.isTopicDeleted(request.topicId()) || image.findTopic(request.topicId()) != null) {
-            throw new RequestException(
-                    ControllerError.INVALID_REQUEST,
-                    "topicId=" + request.topicId() + " has been used before, or has expired; repeat the request");
-        }
+        checkUnusedId(image, request.topicId());
         // The offsets topic is created on first use, and no group works without it.
         boolean limited = !request.name().equals(Topic.OFFSETS_TOPIC_NAME);
         if (limited) {
-            RequestException.requireWithinLimit("topicCount", image.getTopics().size() + 1, limits.maxTopicCount());
+            checkLimit(
+                    image,
+                    () -> RequestException.requireWithinLimit(
+                            "topicCount", image.getTopics().size() + 1, limits.maxTopicCount()));
         }
         TopicConfig config =
                 TopicValidation.mergeSettings(request.name(), TopicConfig.DEFAULTS, request.settings(), List.of());
@@ -112,7 +108,7 @@ public final class TopicOperations {
         List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
         TopicValidation.checkValueLengths(config, partitionCount);
         if (limited) {
-            checkLimits(batch, assignments);
+            checkLimit(image, () -> checkPartitionLimits(batch, assignments));
         }
         long firstOffset = FirstOffsets.selectFirstOffset(batch, request.name());
         if (!request.validateOnly()) {
@@ -148,24 +144,28 @@ public final class TopicOperations {
                 request.newCount() - currentCount,
                 getReplicationFactor(topic),
                 request.assignments());
-        checkLimits(batch, assignments);
+        checkLimit(batch.getImage(), () -> checkPartitionLimits(batch, assignments));
         if (!request.validateOnly()) {
             long firstOffset = topic.partitions().getFirst().getGaps().getFirstOffset();
             createPartitions(batch, topic.id(), currentCount, firstOffset, assignments);
         }
     }
 
-    public void alterSettings(WriteBatch batch, ControllerRequest.AlterTopicSettings request) {
+    public void alterSettings(WriteBatch batch, ControllerRequest.AlterTopicSettings request, long retentionTimeMs) {
         Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
         TopicConfig config =
                 TopicValidation.mergeSettings(topic.name(), topic.config(), request.settings(), request.resetKeys());
         checkChange(batch, topic, config);
         if (!request.validateOnly() && !config.equals(topic.config())) {
-            batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config));
+            UndeleteState state = retentionTimeMs > 0 && config.hasLowerLimitThan(topic.config())
+                    ? topic.getUndeleteState().withLoweredLimit(retentionTimeMs)
+                    : null;
+            batch.changeImage(new MetadataRecord.PutTopic(topic.id(), topic.name(), config, 0, state));
         }
     }
 
-    public void alterClusterSettings(WriteBatch batch, ControllerRequest.AlterClusterSettings request) {
+    public void alterClusterSettings(
+            WriteBatch batch, ControllerRequest.AlterClusterSettings request, long retentionTimeMs) {
         MetadataImage image = batch.getImage();
         ClusterSettings settings = TopicValidation.parseSettings(
                 () -> image.getClusterSettings().mergeSettings(request.settings(), request.resetKeys()));
@@ -180,7 +180,7 @@ public final class TopicOperations {
         }
         batch.countInputs(image.getTopics().size());
         if (!request.validateOnly()) {
-            batch.changeImage(new MetadataRecord.SetClusterSettings(settings));
+            batch.changeImage(new MetadataRecord.SetClusterSettings(settings, retentionTimeMs));
         }
     }
 
@@ -199,60 +199,12 @@ public final class TopicOperations {
         }
     }
 
-    /** R12: later topics begin above this one's epochs, so a client never takes a recreated topic's metadata for old. */
-    public void deleteTopic(WriteBatch batch, UUID topicId) {
-        if (batch.getImage().isTopicDeleted(topicId)) {
-            return;
-        }
-        Topic topic = RequestException.requireTopic(batch.getImage(), topicId);
-        if (topic.isInternal()) {
+    static void checkUnusedId(MetadataImage image, UUID topicId) {
+        if (image.isTopicDeleted(topicId) || image.findTopic(image.resolveClientId(topicId)) != null) {
             throw new RequestException(
                     ControllerError.INVALID_REQUEST,
-                    topic.name() + " holds the committed offsets and cannot be deleted");
+                    "topicId=" + topicId + " has been used before, or has expired; repeat the request");
         }
-        GroupProtections.checkReleased(topic, List.of());
-        firstOffsets.recordDeletion(batch, topic);
-        int highestEpoch = topic.partitions().stream()
-                .mapToInt(PartitionState::epoch)
-                .max()
-                .orElse(-1);
-        batch.addRecord(
-                new ControllerRecord.SetFirstEpoch(Math.max(batch.getState().getFirstEpoch(), highestEpoch + 1)));
-        batch.changeImage(new MetadataRecord.RemoveTopic(topicId));
-        batch.countInputs(topic.partitions().size());
-    }
-
-    /** The deletion is part of the metadata, so it holds for whichever replica leads later. */
-    public void deleteRecords(WriteBatch batch, ControllerRequest.DeleteRecords request) {
-        PartitionState partition = RequestException.requirePartition(batch.getImage(), request.partitionId());
-        if (request.epoch() != partition.epoch()) {
-            throw new RequestException(
-                    ControllerError.STALE_EPOCH,
-                    "epoch=" + request.epoch() + " is not the partition's epoch=" + partition.epoch());
-        }
-        if (request.offset() > partition.minLogStartOffset()) {
-            GroupProtections.checkReleased(
-                    RequestException.requireTopic(
-                            batch.getImage(), request.partitionId().topicId()),
-                    request.releasingGroupIds());
-            batch.putPartition(request.partitionId(), PartitionTransitions.deleteRecords(partition, request.offset()));
-        }
-    }
-
-    /** Ignores an expiry whose epoch, limits or protected groups are outdated. */
-    public void expireRecords(WriteBatch batch, ControllerRequest.Expiry expiry) {
-        batch.runAtomically(() -> {
-            if (hasCurrentLimits(batch, expiry)) {
-                deleteRecords(batch, expiry.deletion());
-            }
-            return new ControllerReply.Success();
-        });
-    }
-
-    private static boolean hasCurrentLimits(WriteBatch batch, ControllerRequest.Expiry expiry) {
-        Topic topic = RequestException.requireTopic(
-                batch.getImage(), expiry.deletion().partitionId().topicId());
-        return expiry.hasLimitsOf(topic.config());
     }
 
     private List<List<Integer>> assignPartitions(
@@ -310,8 +262,21 @@ public final class TopicOperations {
         return extended;
     }
 
-    /** R15: each replica takes heap on its broker.  */
-    private void checkLimits(WriteBatch batch, List<List<Integer>> assignments) {
+    /** R15: hidden topics take as much heap as others. */
+    private static void checkLimit(MetadataImage image, Runnable check) {
+        try {
+            check.run();
+        } catch (RequestException e) {
+            int hiddenCount = image.listHiddenTopics().size();
+            throw hiddenCount == 0
+                    ? e
+                    : e.withHint("this includes " + hiddenCount
+                            + " deleted topics, which 'epochlog topic delete --purge' removes");
+        }
+    }
+
+    /** R15: each replica takes heap on its broker. */
+    private void checkPartitionLimits(WriteBatch batch, List<List<Integer>> assignments) {
         RequestException.requireWithinLimit(
                 "clusterPartitionCount",
                 batch.getState().getPartitionCount() + assignments.size(),

@@ -47,8 +47,9 @@ public final class WriteFencing {
     public ControllerReply executeRequest(
             WriteBatch batch, ControllerRequest request, Supplier<ControllerReply> operation) {
         MetadataImage image = batch.getImage();
-        Topic deletedTopic =
-                request instanceof ControllerRequest.DeleteTopic(UUID topicId) ? image.findTopic(topicId) : null;
+        Topic storedTopic =
+                request instanceof ControllerRequest.DeleteTopic delete ? image.findTopic(delete.topicId()) : null;
+        Topic deletedTopic = storedTopic == null || storedTopic.isHidden() ? null : storedTopic;
         List<PartitionState> partitions = request instanceof ControllerRequest.ForceElection force
                 ? List.of(RequestException.requirePartition(image, force.partitionId()))
                 : deletedTopic == null ? List.of() : deletedTopic.partitions();
@@ -69,19 +70,23 @@ public final class WriteFencing {
         return reply;
     }
 
-    /** Returns the deletion that must be fenced before a creation is executed, or before a deletion is answered. */
+    /** Returns the deletion that must be fenced before a creation or undeletion is executed, or before a deletion is answered. */
     public static @Nullable PutPendingDeletion findPendingDeletion(ControllerState state, ControllerRequest request) {
         return switch (request) {
             case ControllerRequest.CreateTopic create
             when state.getImage().findTopic(create.name()) == null ->
                 state.getPendingDeletions().get(create.name());
-            case ControllerRequest.DeleteTopic(UUID topicId) ->
-                state.getPendingDeletions().values().stream()
-                        .filter(deletion -> deletion.topicId().equals(topicId))
-                        .findFirst()
-                        .orElse(null);
+            case ControllerRequest.DeleteTopic delete -> findPendingDeletion(state, delete.topicId());
+            case ControllerRequest.UndeleteTopic undelete -> findPendingDeletion(state, undelete.topicId());
             default -> null;
         };
+    }
+
+    private static @Nullable PutPendingDeletion findPendingDeletion(ControllerState state, UUID topicId) {
+        return state.getPendingDeletions().values().stream()
+                .filter(deletion -> deletion.topicId().equals(topicId))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns whether a pending deletion names {@code brokerId}, which must then stay in the image for a declaration. */

@@ -119,7 +119,7 @@ public final class Reassignments {
     }
 
     private static Topic getTopic(WriteBatch batch, PartitionId partitionId) {
-        return RequestException.requireTopic(batch.getImage(), partitionId.topicId());
+        return RequestException.requireStoredTopic(batch.getImage(), partitionId.topicId());
     }
 
     /** R16: a move that began below feature version 3 lacks the count, from which a recovery derives the original replicas. */

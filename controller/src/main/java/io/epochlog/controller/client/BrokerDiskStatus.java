@@ -2,6 +2,7 @@ package io.epochlog.controller.client;
 
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
+import java.util.List;
 import java.util.Map;
 
 /** What a broker's heartbeats report about its disks and shards. Called on the state thread. */
@@ -28,5 +29,10 @@ public interface BrokerDiskStatus {
     /** Returns the longest batching delay of the shards above 0. */
     default long getFurtherFetchDelayMs() {
         return 0;
+    }
+
+    /** R17: returns the shards whose disks will soon be full, or are. */
+    default List<Integer> listLowSpaceShardIndexes() {
+        return List.of();
     }
 }

@@ -369,7 +369,8 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.getDurableWalPosition(),
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull(),
-                    diskStatus.getFurtherStores()));
+                    diskStatus.getFurtherStores(),
+                    diskStatus.listLowSpaceShardIndexes()));
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(

@@ -22,6 +22,7 @@ public final class ControllerMetrics {
     public final Metrics.Counter isrChanges;
     public final Metrics.Counter invalidatedIsrs;
     public final Metrics.Counter loadMoves;
+    public final Metrics.Counter earlyReleases;
     private final Map<ElectionKind, Metrics.Counter> electionsByKind = new EnumMap<>(ElectionKind.class);
 
     public ControllerMetrics(Metrics metrics) {
@@ -46,6 +47,9 @@ public final class ControllerMetrics {
                 "ISRs that no longer counted after a possible rollback of the metadata.");
         loadMoves = metrics.createCounter(
                 "controller_load_moves_total", "Changes of a preferred leader that relieved a busy broker.");
+        earlyReleases = metrics.createCounter(
+                "controller_early_purges_total",
+                "Purges of deleted data before undelete.retention.ms, because a disk was filling.");
         for (ElectionKind kind : ElectionKind.values()) {
             electionsByKind.put(kind, kind.createCounter(metrics));
         }

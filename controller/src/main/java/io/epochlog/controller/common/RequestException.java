@@ -18,7 +18,16 @@ public final class RequestException extends RuntimeException {
         this.error = error;
     }
 
+    /** Refuses a hidden topic. */
     public static Topic requireTopic(MetadataImage image, UUID topicId) {
+        Topic topic = requireStoredTopic(image, topicId);
+        if (topic.isHidden()) {
+            throw new RequestException(ControllerError.UNKNOWN_TOPIC, "topicId=" + topicId + " is deleted");
+        }
+        return topic;
+    }
+
+    public static Topic requireStoredTopic(MetadataImage image, UUID topicId) {
         Topic topic = image.findTopic(topicId);
         if (topic == null) {
             throw new RequestException(ControllerError.UNKNOWN_TOPIC, "topicId=" + topicId + " does not exist");
@@ -27,7 +36,7 @@ public final class RequestException extends RuntimeException {
     }
 
     public static PartitionState requirePartition(MetadataImage image, PartitionId partitionId) {
-        Topic topic = requireTopic(image, partitionId.topicId());
+        Topic topic = requireStoredTopic(image, partitionId.topicId());
         PartitionState partition = image.findPartition(partitionId);
         if (partition == null) {
             throw new RequestException(
@@ -44,6 +53,10 @@ public final class RequestException extends RuntimeException {
             throw new RequestException(ControllerError.UNKNOWN_BROKER, "brokerId=" + brokerId + " is not registered");
         }
         return broker;
+    }
+
+    public RequestException withHint(String hint) {
+        return new RequestException(error, getMessage() + "; " + hint);
     }
 
     public ControllerReply getReply() {

@@ -61,10 +61,11 @@ public final class ProposalHandler {
     public void handleProposal(WriteBatch batch, BrokerIncarnation sender, PartitionProposal proposal) {
         PartitionId partitionId = proposal.partitionId();
         PartitionState partition = batch.getImage().findPartition(partitionId);
+        if (proposal instanceof PartitionProposal.ReportDeletedEnd report) {
+            firstOffsets.handleReport(batch, sender, report);
+            return;
+        }
         if (partition == null) {
-            if (proposal instanceof PartitionProposal.ReportDeletedEnd report) {
-                firstOffsets.handleReport(batch, sender, report);
-            }
             return;
         }
         if (RollbackGuard.isUnconfirmed(batch.getState(), partition)) {

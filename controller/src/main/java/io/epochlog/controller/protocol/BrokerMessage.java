@@ -91,7 +91,8 @@ public sealed interface BrokerMessage {
             WalPosition walPosition,
             long walStallMs,
             boolean diskFull,
-            @Since(4) Map<Integer, StoreStatus> furtherStores)
+            @Since(4) Map<Integer, StoreStatus> furtherStores,
+            @Since(4) List<Integer> lowSpaceShardIndexes)
             implements BrokerMessage {
         public SortedMap<Integer, StoreStatus> getStoresByShard() {
             SortedMap<Integer, StoreStatus> stores = new TreeMap<>(furtherStores);

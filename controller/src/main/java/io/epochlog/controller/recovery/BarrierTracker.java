@@ -105,6 +105,9 @@ public final class BarrierTracker {
             case ControllerRequest.AddPartitions add -> !add.validateOnly();
             case ControllerRequest.AlterTopicSettings alter -> !alter.validateOnly();
             case ControllerRequest.DeleteTopic _,
+                    ControllerRequest.UndeleteTopic _,
+                    ControllerRequest.UndeleteRecords _,
+                    ControllerRequest.PurgeRecords _,
                     ControllerRequest.DeleteRecords _,
                     ControllerRequest.AlterAcls _,
                     ControllerRequest.AlterUser _,
@@ -165,6 +168,11 @@ public final class BarrierTracker {
                         .anyMatch(broker -> broker != null
                                 && Generations.isRecoveredIncarnation(
                                         broker.identity().incarnation()));
+    }
+
+    /** For changes that no operator waits for. Deletions and some new leaders wait while a barrier is not stable. */
+    public static boolean canAddBarrier(MetadataImage image) {
+        return image.getHistory().isStable() && hasLiveMajority(image);
     }
 
     public static boolean hasLiveMajority(MetadataImage image) {

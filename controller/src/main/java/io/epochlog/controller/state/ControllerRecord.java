@@ -3,6 +3,7 @@ package io.epochlog.controller.state;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.EarlyRelease;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
@@ -81,4 +82,9 @@ public sealed interface ControllerRecord {
     @WireTag(560)
     @Since(4)
     record SetRetentionTime(long timeMs) implements ControllerRecord {}
+
+    /** R17: the latest release of hidden data for lack of space, which {@code cluster health} reports. */
+    @WireTag(740)
+    @Since(4)
+    record SetEarlyRelease(EarlyRelease release) implements ControllerRecord {}
 }

@@ -7,6 +7,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.PersistentByteArrays;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.EarlyRelease;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Invariants;
@@ -49,6 +50,7 @@ public final class ControllerState {
     private PSortedMap<String, ControllerRecord.PutPendingDeletion> pendingDeletions = TreePMap.empty();
     private Set<Integer> unconfirmedBrokerIds = Set.of();
     private @Nullable String haltReason;
+    private @Nullable EarlyRelease lastEarlyRelease;
     private long lineageBytes;
     private int partitionCount;
     private long nextProducerId;
@@ -78,6 +80,7 @@ public final class ControllerState {
         copy.firstEpoch = firstEpoch;
         copy.awaitedBarriers = awaitedBarriers;
         copy.haltReason = haltReason;
+        copy.lastEarlyRelease = lastEarlyRelease;
         copy.recentChanges = recentChanges;
         copy.pendingDeletions = pendingDeletions;
         copy.unconfirmedBrokerIds = unconfirmedBrokerIds;
@@ -106,6 +109,9 @@ public final class ControllerState {
         records.add(new ControllerRecord.SetFirstEpoch(firstEpoch));
         if (retentionTimeMs > 0) {
             records.add(new ControllerRecord.SetRetentionTime(retentionTimeMs));
+        }
+        if (lastEarlyRelease != null) {
+            records.add(new ControllerRecord.SetEarlyRelease(lastEarlyRelease));
         }
         if (haltReason != null) {
             records.add(new ControllerRecord.Halt(haltReason));
@@ -199,6 +205,10 @@ public final class ControllerState {
         return unconfirmedBrokerIds;
     }
 
+    public @Nullable EarlyRelease findLastEarlyRelease() {
+        return lastEarlyRelease;
+    }
+
     public @Nullable String getHaltReason() {
         return haltReason;
     }
@@ -231,6 +241,7 @@ public final class ControllerState {
             case ControllerRecord.SetNextProducerId(long producerId) -> nextProducerId = producerId;
             case ControllerRecord.SetRetentionTime(long timeMs) -> retentionTimeMs = timeMs;
             case ControllerRecord.SetFirstEpoch(int epoch) -> firstEpoch = epoch;
+            case ControllerRecord.SetEarlyRelease(EarlyRelease release) -> lastEarlyRelease = release;
             case ControllerRecord.Halt(String reason) -> haltReason = reason;
             case ControllerRecord.SetUnconfirmedBrokers(Set<Integer> brokerIds) -> unconfirmedBrokerIds = brokerIds;
             case ControllerRecord.PutPendingDeletion deletion ->

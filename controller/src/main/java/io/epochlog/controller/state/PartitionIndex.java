@@ -22,15 +22,17 @@ import org.pcollections.TreePSet;
  * @param shardLoads by broker ID and shard index above 0, as they will be after the reassignments in progress
  * @param leaderless the partitions without a leader
  * @param unbalanced the partitions whose preferred replica is in the ISR but does not lead
+ * @param withHiddenRecords the partitions with deleted records that can be restored
  */
 public record PartitionIndex(
         PSortedMap<Integer, BrokerLoad> loads,
         PSortedMap<Integer, Integer> pendingCounts,
         PSortedMap<Integer, PSortedMap<Integer, ShardLoad>> shardLoads,
         PSortedSet<PartitionId> leaderless,
-        PSortedSet<PartitionId> unbalanced) {
+        PSortedSet<PartitionId> unbalanced,
+        PSortedSet<PartitionId> withHiddenRecords) {
     static final PartitionIndex EMPTY = new PartitionIndex(
-            TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), TreePSet.empty());
+            TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePSet.empty(), TreePSet.empty(), TreePSet.empty());
     private static final BrokerLoad NO_LOAD = new BrokerLoad(List.of(), 0);
 
     public BrokerLoad getLoad(int brokerId) {
@@ -82,6 +84,7 @@ public record PartitionIndex(
         private PSortedMap<Integer, PSortedMap<Integer, ShardLoad>> shardLoads;
         private PSortedSet<PartitionId> leaderless;
         private PSortedSet<PartitionId> unbalanced;
+        private PSortedSet<PartitionId> withHiddenRecords;
 
         Update(PartitionIndex source) {
             this.source = source;
@@ -89,6 +92,7 @@ public record PartitionIndex(
             shardLoads = source.shardLoads;
             leaderless = source.leaderless;
             unbalanced = source.unbalanced;
+            withHiddenRecords = source.withHiddenRecords;
         }
 
         /** A partition was created ({@code before} is null), changed, or deleted ({@code after} is null). */
@@ -110,6 +114,9 @@ public record PartitionIndex(
                     : leaderless.minus(partitionId);
             unbalanced =
                     after != null && isUnbalanced(after) ? unbalanced.plus(partitionId) : unbalanced.minus(partitionId);
+            withHiddenRecords = after != null && !after.hiddenRanges().isEmpty()
+                    ? withHiddenRecords.plus(partitionId)
+                    : withHiddenRecords.minus(partitionId);
         }
 
         PartitionIndex createIndex() {
@@ -117,7 +124,7 @@ public record PartitionIndex(
             for (Map.Entry<Integer, LoadChange> entry : changesByBroker.entrySet()) {
                 loads = loads.plus(entry.getKey(), entry.getValue().applyTo(source.getLoad(entry.getKey())));
             }
-            return new PartitionIndex(loads, pendingCounts, shardLoads, leaderless, unbalanced);
+            return new PartitionIndex(loads, pendingCounts, shardLoads, leaderless, unbalanced, withHiddenRecords);
         }
 
         private static boolean haveSamePlacement(PartitionState before, PartitionState after) {

@@ -49,6 +49,20 @@ class FirstOffsetsTest {
         assertThat(createTopic("events")).containsOnly(OffsetGap.OFFSET_INCREMENT);
     }
 
+    /** R17: the topic can have been written to between the two deletions. */
+    @Test
+    void ignoresReportsOfDeletionThatWasUndone() {
+        UUID topicId = createAndDeleteTopic();
+        long staleIndex = cluster.getImage().getIndex();
+        assertThat(cluster.getError(new ControllerRequest.UndeleteTopic(topicId, "events", cluster.createTopicId())))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getError(new ControllerRequest.DeleteTopic(topicId))).isEqualTo(ControllerError.NONE);
+        reportEnd(1, topicId, 0, 70, staleIndex);
+        reportEnd(1, topicId, 1, 70, staleIndex);
+
+        assertThat(createTopic("events")).containsOnly(OffsetGap.OFFSET_INCREMENT);
+    }
+
     @Test
     void keepsUpperBoundAfterControllerFailover() {
         UUID topicId = createAndDeleteTopic();
@@ -170,9 +184,14 @@ class FirstOffsetsTest {
     }
 
     private void reportEnd(int brokerId, UUID topicId, int partitionIndex, long endOffset) {
+        reportEnd(
+                brokerId, topicId, partitionIndex, endOffset, cluster.getImage().getIndex());
+    }
+
+    private void reportEnd(int brokerId, UUID topicId, int partitionIndex, long endOffset, long imageIndex) {
         cluster.getBroker(brokerId)
                 .client
-                .sendProposals(List.of(
-                        new PartitionProposal.ReportDeletedEnd(new PartitionId(topicId, partitionIndex), endOffset)));
+                .sendProposals(List.of(new PartitionProposal.ReportDeletedEnd(
+                        new PartitionId(topicId, partitionIndex), endOffset, imageIndex)));
     }
 }

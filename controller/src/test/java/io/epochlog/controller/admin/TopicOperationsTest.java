@@ -79,7 +79,7 @@ class TopicOperationsTest {
                 .max()
                 .orElseThrow();
         for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(cluster.getError(new ControllerRequest.DeleteTopic(original.topicId())))
+            assertThat(cluster.getError(new ControllerRequest.DeleteTopic(original.topicId(), true)))
                     .isEqualTo(ControllerError.NONE);
         }
         assertRefused(original, ControllerError.INVALID_REQUEST, "used before");

@@ -149,7 +149,7 @@ class ProposalTest {
         assertThat(getLineage(1)).isNotEmpty();
         assertThat(readLineageBytes()).isEqualTo(initialBytes + 3);
 
-        cluster.sendRequest(new ControllerRequest.DeleteTopic(partitionId.topicId()));
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(partitionId.topicId(), true));
         assertThat(readLineageBytes()).isEqualTo(initialBytes - 3);
     }
 

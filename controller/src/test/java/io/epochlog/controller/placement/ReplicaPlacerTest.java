@@ -3,7 +3,6 @@ package io.epochlog.controller.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.TestCluster;
-import io.epochlog.controller.admin.FirstOffsets;
 import io.epochlog.controller.admin.TopicOperations;
 import io.epochlog.controller.common.ControllerMetrics;
 import io.epochlog.controller.common.ControllerSettings;
@@ -164,8 +163,7 @@ public class ReplicaPlacerTest {
                 ControllerSettings.DEFAULTS.limits(),
                 state -> new ReplicaPlacer(state, 16, random),
                 (_, _) -> false,
-                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, (_, _) -> false),
-                new FirstOffsets(() -> 0));
+                new LeaderElections(new ControllerMetrics(new InMemoryMetrics()), _ -> false, (_, _) -> false));
         for (int index = 0; index < topicCount; index++) {
             topics.createTopic(
                     batch,

@@ -1,6 +1,7 @@
 package io.epochlog.groups.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -36,6 +37,11 @@ public interface GroupService {
             TopicFilter filter,
             GroupClient client,
             Consumer<ApiMessage> callback);
+
+    /** R17: passes a group's offsets that were deleted and can be restored, or nothing unless this broker coordinates it. */
+    default void listDeletedOffsets(String groupId, Consumer<Optional<List<DeletedOffset>>> callback) {
+        callback.accept(Optional.empty());
+    }
 
     /** Returns whether {@code response} tells its client to look up the coordinator of its first group. */
     static boolean reportsOtherCoordinator(OffsetFetchResponseData response) {

@@ -46,13 +46,12 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         }
     }
 
-    /** Leaves out internal topics, so that no regular expression matches them. */
+    /** Leaves out hidden and internal topics, so that no regular expression matches them. */
     public TopicCatalog(MetadataImage image) {
         this.image = image;
-        for (Topic topic : image.getTopics()) {
+        for (Topic topic : image.listVisibleTopics()) {
             if (!topic.isInternal()) {
-                Uuid topicId =
-                        new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
+                Uuid topicId = toKafkaUuid(topic.getClientId());
                 TopicEntry entry =
                         new TopicEntry(topic.name(), topicId, topic.partitions().size());
                 topicsByName.put(topic.name(), entry);
@@ -86,7 +85,7 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
 
     /** Returns the {@link Topic#firstEpoch} of a topic of this catalog. */
     public int getFirstEpoch(TopicMetadata topic) {
-        return Objects.requireNonNull(image.findTopic(toUuid(topic.id()))).firstEpoch();
+        return Objects.requireNonNull(image.findTopic(resolveId(topic.id()))).firstEpoch();
     }
 
     /** Returns -1 if the partition is unknown or has had no forced election. */
@@ -95,10 +94,10 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? -1 : state.lastForcedEpoch();
     }
 
-    /** Also finds internal topics. */
+    /** Also finds internal topics, but no hidden ones. */
     public @Nullable String findTopicName(UUID topicId) {
         Topic topic = image.findTopic(topicId);
-        return topic == null ? null : topic.name();
+        return topic == null || topic.isHidden() ? null : topic.name();
     }
 
     public boolean isProtectedBy(String topicName, String groupId) {
@@ -122,13 +121,42 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
                 .orElse(1);
     }
 
+    /** Also true for a topic that is hidden, or has another client ID by now. */
     public boolean isTopicDeleted(Uuid topicId) {
-        return image.isTopicDeleted(toUuid(topicId));
+        return image.isDeletedForClients(toUuid(topicId));
+    }
+
+    /** Returns whether the topic that clients knew by {@code topicId} is deleted for them, but still stored. */
+    public boolean isHiddenOrRenamed(Uuid topicId) {
+        return !topicsById.containsKey(topicId) && image.findTopic(resolveId(topicId)) != null;
+    }
+
+    public boolean isTopicPurged(UUID topicId) {
+        return image.isTopicDeleted(topicId);
+    }
+
+    /** Also finds a hidden topic. */
+    public @Nullable Topic findStoredTopic(UUID topicId) {
+        return image.findTopic(topicId);
+    }
+
+    public int getHiddenTopicCount() {
+        return image.listHiddenTopics().size();
+    }
+
+    /** Returns the {@link Topic#id} for an ID from Kafka's protocol. */
+    public UUID resolveId(Uuid topicId) {
+        return image.resolveClientId(toUuid(topicId));
+    }
+
+    /** Returns a lower bound of the retention time, or 0 before that has begun. */
+    public long getRetentionCheckpointMs() {
+        return image.getRetentionCheckpoint().timeMs();
     }
 
     /** Returns the first replica of the partition's final assignment, or {@link LeaderShard#UNKNOWN}. */
     public LeaderShard findPreferredLeader(Uuid topicId, int partitionIndex) {
-        PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
+        PartitionState state = image.findPartition(new PartitionId(resolveId(topicId), partitionIndex));
         if (state == null) {
             return LeaderShard.UNKNOWN;
         }
@@ -139,8 +167,8 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     /** Returns the offset below which a partition of this catalog has no records. */
     public long getStartOffset(Uuid topicId, int partitionIndex) {
         PartitionState state =
-                Objects.requireNonNull(image.findPartition(new PartitionId(toUuid(topicId), partitionIndex)));
-        return Math.max(state.minLogStartOffset(), state.getGaps().getFirstOffset());
+                Objects.requireNonNull(image.findPartition(new PartitionId(resolveId(topicId), partitionIndex)));
+        return Math.max(state.getVisibleStartOffset(), state.getGaps().getFirstOffset());
     }
 
     /**
@@ -148,7 +176,7 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
      * start, since {@code auto.offset.reset=latest} would skip the remaining records if it were out of range.
      */
     public long resolveOffset(Uuid topicId, int partitionIndex, long storedOffset) {
-        PartitionState state = image.findPartition(new PartitionId(toUuid(topicId), partitionIndex));
+        PartitionState state = image.findPartition(new PartitionId(resolveId(topicId), partitionIndex));
         return state != null && state.getGaps().isPredecessorPosition(storedOffset)
                 ? getStartOffset(topicId, partitionIndex)
                 : storedOffset;
@@ -173,6 +201,10 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         Topic topic = image.findTopic(topicName);
         PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));
         return state == null ? OffsetGaps.NONE : state.getGaps();
+    }
+
+    public static Uuid toKafkaUuid(UUID topicId) {
+        return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
     }
 
     public static UUID toUuid(Uuid topicId) {

@@ -3,6 +3,7 @@ package io.epochlog.groups.log;
 import io.epochlog.groups.offsets.DeletionMarker;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.groups.offsets.ReleasedOffset;
+import io.epochlog.groups.offsets.SavedOffsets;
 import io.epochlog.groups.transaction.PendingOffset;
 import io.epochlog.groups.transaction.ProducerRegistration;
 import io.epochlog.runtime.codec.Codec;
@@ -14,7 +15,9 @@ public record CoordinatorPartitionTables(
         RecordTable<Long, PendingOffset> pendingOffsets,
         RecordTable<ReleasedOffset.Key, ReleasedOffset> releasedOffsets,
         RecordTable<DeletionMarker, DeletionMarker> deletionMarkers,
-        RecordTable<Long, Long> deletionIndex) {
+        RecordTable<Long, Long> deletionIndex,
+        RecordTable<SavedOffsets.Key, SavedOffsets> hiddenOffsets,
+        RecordTable<SavedOffsets.Key, SavedOffsets> deletedOffsets) {
     public static CoordinatorPartitionTables createEmpty() {
         return new CoordinatorPartitionTables(
                 new RecordTable<>(
@@ -23,11 +26,20 @@ public record CoordinatorPartitionTables(
                 new RecordTable<>(
                         -5, ReleasedOffset.Key.class, ReleasedOffset.CODEC, ReleasedOffset::estimateHeapBytes),
                 new RecordTable<>(-500, DeletionMarker.class, DeletionMarker.CODEC, DeletionMarker::estimateHeapBytes),
-                new RecordTable<>(-501, long.class, Codec.deriveFrom(long.class), _ -> 100));
+                new RecordTable<>(-501, long.class, Codec.deriveFrom(long.class), _ -> 100),
+                new RecordTable<>(-503, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHeapBytes),
+                new RecordTable<>(-504, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHeapBytes));
     }
 
     public List<RecordTable<?, ?>> listTables() {
-        return List.of(registrations, pendingOffsets, releasedOffsets, deletionMarkers, deletionIndex);
+        return List.of(
+                registrations,
+                pendingOffsets,
+                releasedOffsets,
+                deletionMarkers,
+                deletionIndex,
+                hiddenOffsets,
+                deletedOffsets);
     }
 
     long getHeapBytes() {
@@ -35,6 +47,8 @@ public record CoordinatorPartitionTables(
                 + pendingOffsets.getHeapBytes()
                 + releasedOffsets.getHeapBytes()
                 + deletionMarkers.getHeapBytes()
-                + deletionIndex.getHeapBytes();
+                + deletionIndex.getHeapBytes()
+                + hiddenOffsets.getHeapBytes()
+                + deletedOffsets.getHeapBytes();
     }
 }

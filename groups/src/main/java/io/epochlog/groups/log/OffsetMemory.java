@@ -116,6 +116,11 @@ public final class OffsetMemory {
         return exceedsShare(GROUP_RECORD_BYTES, NEW_GROUP_PERCENT);
     }
 
+    /** Returns the bytes that deleted offsets may take. They do not count as used. */
+    public long getUnusedBytes() {
+        return getShareBytes() - getUsedBytes();
+    }
+
     public long getUsedPercent() {
         return 100 * getUsedBytes() / getShareBytes();
     }
@@ -137,6 +142,7 @@ public final class OffsetMemory {
     private long getUsedBytes() {
         return offsets.getHeapBytes()
                 + tables.getHeapBytes()
+                - tables.deletedOffsets().getHeapBytes()
                 + (long) GROUP_RECORD_BYTES * liveRecords.getGroupIds().size();
     }
 

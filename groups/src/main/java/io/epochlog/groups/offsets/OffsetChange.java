@@ -19,4 +19,8 @@ public record OffsetChange(
                         .toList(),
                 true);
     }
+
+    public List<Integer> listPartitionIndexes() {
+        return offsets.stream().map(CommittedOffset::partitionIndex).toList();
+    }
 }

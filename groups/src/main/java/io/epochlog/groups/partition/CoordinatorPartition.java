@@ -53,6 +53,7 @@ public final class CoordinatorPartition implements GroupHost {
     private final CoordinatorPartitionTransactions transactions;
     private final ReleasedOffsets releasedOffsets;
     private final SuccessorOffsets successorOffsets;
+    private final RestorableOffsets restorableOffsets;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
     private @Nullable Timer expiryTimer;
@@ -82,13 +83,14 @@ public final class CoordinatorPartition implements GroupHost {
         this.activeGroups = new ActiveGroups(thread, this);
         this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
         this.successorOffsets = new SuccessorOffsets(this, activeGroups, tables);
+        this.restorableOffsets = new RestorableOffsets(this, tables);
         this.transactions = new CoordinatorPartitionTransactions(thread, this, partitionId, tables);
     }
 
     /** Starts a new session timeout for every member. */
     void start() {
         activeGroups.startGroups();
-        successorOffsets.reviewTopics();
+        reviewTopics();
         // Deletion evidence: the removal of the topic ID. A topic that this image merely lacks may be newer than it.
         offsets.removeTopics(getTopics()::isTopicDeleted);
         offsets.removeEmptyGroups();
@@ -130,9 +132,15 @@ public final class CoordinatorPartition implements GroupHost {
         releaseReplies();
     }
 
-    /** The offsets of a deleted topic need no tombstones: every load drops them too, and compaction does not copy them. */
+    private void reviewTopics() {
+        Set<String> markedGroupIds = successorOffsets.markDeletions();
+        restorableOffsets.reviewTopics();
+        successorOffsets.reviewMarkers(markedGroupIds);
+    }
+
+    /** The offsets of a purged topic need no tombstones: every load drops them too, and compaction does not copy them. */
     void handleTopicChanges(TopicCatalog.Delta delta) {
-        successorOffsets.reviewTopics();
+        reviewTopics();
         if (!delta.deletedTopicIds().isEmpty()) {
             offsets.removeTopics(delta.deletedTopicIds()::contains);
         }
@@ -173,10 +181,14 @@ public final class CoordinatorPartition implements GroupHost {
     /** Applies a commit or a removal that is outside any transaction. */
     public void changeOffsets(OffsetChange change) {
         transactions.getPendingOffsets().removeSuperseded(change);
+        if (change.removal()) {
+            restorableOffsets.saveRemovedOffsets(change);
+        }
         writer.addOffsetChange(change);
         if (!change.removal()) {
             successorOffsets.handleCommit(change.groupId(), change.topicName());
         }
+        restorableOffsets.limitMemory();
     }
 
     public GroupThread getThread() {
@@ -189,6 +201,10 @@ public final class CoordinatorPartition implements GroupHost {
 
     public SuccessorOffsets getSuccessorOffsets() {
         return successorOffsets;
+    }
+
+    public RestorableOffsets getRestorableOffsets() {
+        return restorableOffsets;
     }
 
     public CoordinatorPartitionTables getTables() {
@@ -287,6 +303,7 @@ public final class CoordinatorPartition implements GroupHost {
     private void removeUnusedGroups() {
         scheduleExpiry();
         releasedOffsets.removeEndedReleases();
+        restorableOffsets.removeExpiredOffsets();
         offsets.removeEmptyGroups();
         for (String groupId : List.copyOf(liveRecords.getGroupIds())) {
             if (!offsets.getGroupIds().contains(groupId)

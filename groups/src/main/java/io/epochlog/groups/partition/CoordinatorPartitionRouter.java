@@ -76,10 +76,12 @@ public final class CoordinatorPartitionRouter {
         }
     }
 
-    /** A session must not expire before {@link SuccessorOffsets} sees a deletion or creation, and the committed offset gauge subtracts gaps. */
+    /** A session must not expire before {@link SuccessorOffsets} sees a deletion or creation, {@link RestorableOffsets} releases memory, and the committed offset gauge subtracts gaps. */
     private static boolean affectsIdleCoordinatorPartitions(MetadataRecord record) {
         return record instanceof MetadataRecord.PutTopic
                 || record instanceof MetadataRecord.PutDeletedName
+                || record instanceof MetadataRecord.RemoveTopic
+                || record instanceof MetadataRecord.SetRetentionCheckpoint
                 || (record instanceof MetadataRecord.PutPartition put
                         && put.state().lastForcedEpoch() >= 0);
     }

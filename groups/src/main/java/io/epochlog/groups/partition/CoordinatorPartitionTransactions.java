@@ -84,12 +84,9 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     }
 
     public void endPendingOffsets(PendingOffsets.Owner owner, boolean committed) {
-        for (OffsetChange change : pendingOffsets.endTransaction(owner, committed)) {
-            // A commit for a deleted topic would replace the offsets of a new one with its name.
-            if (!coordinatorPartition.getTopics().isTopicDeleted(change.topicId())) {
-                coordinatorPartition.getWriter().addOffsetChange(change);
-            }
-        }
+        pendingOffsets
+                .endTransaction(owner, committed)
+                .forEach(coordinatorPartition.getRestorableOffsets()::applyPendingCommit);
     }
 
     @Override

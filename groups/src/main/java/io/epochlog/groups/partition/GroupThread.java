@@ -235,9 +235,11 @@ public final class GroupThread implements GroupContext {
 
     private void updateTopics(TopicCatalog nextTopics) {
         TopicCatalog.Delta delta = getTopics().computeDelta(nextTopics);
-        // The delta omits a topic that was both created and deleted since the previous catalog.
+        // The delta omits a topic that was both created and deleted since the previous catalog, and the purge of a
+        // hidden one.
         boolean hasDeletion = nextTopics.getDeletedNames().lastDeletionIndex()
-                > getTopics().getDeletedNames().lastDeletionIndex();
+                        > getTopics().getDeletedNames().lastDeletionIndex()
+                || nextTopics.getHiddenTopicCount() < getTopics().getHiddenTopicCount();
         topics = nextTopics;
         if (hasDeletion || !delta.isEmpty()) {
             List.copyOf(coordinatorPartitions)

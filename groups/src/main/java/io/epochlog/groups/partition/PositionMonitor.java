@@ -115,7 +115,7 @@ final class PositionMonitor {
 
         private void addBlock(TopicCatalog topics, OffsetChange block) {
             Reader reader = new Reader(block.groupId(), block.topicName());
-            UUID topicId = TopicCatalog.toUuid(block.topicId());
+            UUID topicId = topics.resolveId(block.topicId());
             for (CommittedOffset entry : block.offsets()) {
                 long bound = bounds.getOrDefault(new PartitionId(topicId, entry.partitionIndex()), 0L);
                 long recordCount = entry.offset() >= 0 && entry.offset() < bound

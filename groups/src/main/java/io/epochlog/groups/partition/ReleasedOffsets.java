@@ -64,7 +64,9 @@ public final class ReleasedOffsets {
         }
         for (CommittedOffset entry : commit.offsets()) {
             ReleasedOffset released = table.findValue(new ReleasedOffset.Key(
-                    commit.groupId(), new PartitionId(TopicCatalog.toUuid(commit.topicId()), entry.partitionIndex())));
+                    commit.groupId(),
+                    new PartitionId(
+                            coordinatorPartition.getTopics().resolveId(commit.topicId()), entry.partitionIndex())));
             if (released == null || entry.offset() >= released.offset() || !isInEffect(released)) {
                 continue;
             }
@@ -129,7 +131,9 @@ public final class ReleasedOffsets {
         TopicOffsets stored =
                 topicName == null ? null : coordinatorPartition.getOffsets().findTopic(key.groupId(), topicName);
         if (stored == null
-                || !TopicCatalog.toUuid(stored.getTopicId())
+                || !coordinatorPartition
+                        .getTopics()
+                        .resolveId(stored.getTopicId())
                         .equals(key.partitionId().topicId())) {
             return 0;
         }

@@ -51,8 +51,8 @@ public final class SuccessorOffsets {
         markers.getValues().forEach(marker -> addMarker(marker.groupId(), marker.topicName()));
     }
 
-    /** Must precede the removal of deleted topics' offsets, and every operation of a group on the current topics. */
-    void reviewTopics() {
+    /** Returns the groups that a recorded deletion has marked. Must precede the removal of deleted topics' offsets. */
+    Set<String> markDeletions() {
         Set<String> markedGroupIds = markRecordedDeletions();
         if (coordinatorPartition.getTopics().mayHaveUnrecordedDeletions()) {
             for (String groupId : groups.getGroupIds()) {
@@ -61,6 +61,11 @@ public final class SuccessorOffsets {
                         .forEach(topicName -> addMarker(groupId, topicName));
             }
         }
+        return markedGroupIds;
+    }
+
+    /** Must follow {@link #markDeletions}, and precede every operation of a group on the current topics. */
+    void reviewMarkers(Set<String> markedGroupIds) {
         Set<String> staleGroupIds = new TreeSet<>();
         for (DeletionMarker marker : listMarkers()) {
             TopicMetadata successor = findSuccessor(marker);

@@ -1,12 +1,13 @@
 package io.epochlog.groups.transaction;
 
+import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.metadata.Topic;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.runtime.codec.Codec;
 import java.util.List;
 import java.util.UUID;
-import org.apache.kafka.common.Uuid;
 
 /** An offset that a transaction has committed for a group, until its marker. {@code sequence} orders them by arrival. */
 public record PendingOffset(
@@ -31,12 +32,12 @@ public record PendingOffset(
                                 + offset.metadata().length());
     }
 
+    PendingOffset withTopic(Topic topic) {
+        return new PendingOffset(
+                sequence, producer, transactionNumber, groupId, topic.name(), topic.getClientId(), offset);
+    }
+
     OffsetChange toChange() {
-        return new OffsetChange(
-                groupId,
-                topicName,
-                new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()),
-                List.of(offset),
-                false);
+        return new OffsetChange(groupId, topicName, TopicCatalog.toKafkaUuid(topicId), List.of(offset), false);
     }
 }

@@ -1,8 +1,10 @@
 package io.epochlog.groups.transaction;
 
+import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
+import io.epochlog.metadata.Topic;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,8 +70,7 @@ public final class PendingOffsets {
     }
 
     public void addCommit(Owner owner, OffsetChange commit, long connectionOpenNanos) {
-        UUID topicId = new UUID(
-                commit.topicId().getMostSignificantBits(), commit.topicId().getLeastSignificantBits());
+        UUID topicId = TopicCatalog.toUuid(commit.topicId());
         removeOffsets(commit, other -> getOwner(other).equals(owner));
         for (CommittedOffset offset : commit.offsets()) {
             PendingOffset pending = new PendingOffset(
@@ -89,6 +90,20 @@ public final class PendingOffsets {
     /** Drops the pending offsets that {@code change}, which is outside any transaction, overrides. */
     public void removeSuperseded(OffsetChange change) {
         removeOffsets(change, _ -> true);
+    }
+
+    /** R17: moves the offsets of each topic that was undeleted under another name to that name. */
+    public void renameTopics(TopicCatalog topics) {
+        for (PendingOffset pending : List.copyOf(table.getValues())) {
+            Topic topic = topics.findStoredTopic(topics.resolveId(TopicCatalog.toKafkaUuid(pending.topicId())));
+            if (topic != null && !topic.getClientId().equals(pending.topicId())) {
+                PendingOffset renamed = pending.withTopic(topic);
+                table.putValue(renamed.sequence(), renamed);
+                addToIndexes(renamed);
+                removeFromIndex(offsetsByPosition, getPosition(pending), pending);
+                removeFromIndex(offsetsByOwner, getOwner(pending), pending);
+            }
+        }
     }
 
     public void removeGroup(String groupId) {
@@ -118,6 +133,8 @@ public final class PendingOffsets {
                         .getOrDefault(
                                 new Position(change.groupId(), change.topicName(), offset.partitionIndex()), Set.of())
                         .stream()
+                        .filter(other ->
+                                change.removal() || other.topicId().equals(TopicCatalog.toUuid(change.topicId())))
                         .filter(condition)
                         .toList()
                         .forEach(this::removeOffset);
@@ -126,7 +143,7 @@ public final class PendingOffsets {
     }
 
     private void addToIndexes(PendingOffset pending) {
-        nextSequence = pending.sequence() + 1;
+        nextSequence = Math.max(nextSequence, pending.sequence() + 1);
         offsetsByPosition
                 .computeIfAbsent(getPosition(pending), _ -> new LinkedHashSet<>(2))
                 .add(pending);

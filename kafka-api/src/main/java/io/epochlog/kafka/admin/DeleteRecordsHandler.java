@@ -9,6 +9,7 @@ import io.epochlog.kafka.session.ChangeForwarder;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -216,8 +217,9 @@ public final class DeleteRecordsHandler {
                 callback.accept(ApiError.convertFailure(failure).error());
             } else {
                 // A majority of brokers has persisted the deletion, so the leader need not wait for its own copy.
-                leader.raiseMinLogStart(deletion.offset());
-                result.setLowWatermark(Math.max(deletion.offset(), leader.getLogStartOffset()));
+                PartitionState state = context.getImage().findPartition(deletion.partitionId());
+                leader.raiseMinLogStart(state == null ? 0 : Math.min(deletion.offset(), state.minLogStartOffset()));
+                result.setLowWatermark(Math.max(deletion.offset(), leader.getVisibleStartOffset()));
                 callback.accept(Errors.NONE);
             }
         });

@@ -104,7 +104,7 @@ public final class ElectLeadersHandler {
     /** A request that names no partitions applies to those that the election would change. */
     private List<TopicPartitions> findElectablePartitions(boolean forced) {
         List<TopicPartitions> electableTopics = new ArrayList<>();
-        for (Topic topic : context.getImage().getTopics()) {
+        for (Topic topic : context.getImage().listVisibleTopics()) {
             TopicPartitions electable = new TopicPartitions().setTopic(topic.name());
             int index = 0;
             for (PartitionState state : topic.partitions()) {

@@ -78,7 +78,7 @@ public final class LogDirsHandler {
         Map<String, DescribeLogDirsTopic> topicsByName = new TreeMap<>();
         sizesBytes.forEach((partitionId, sizeBytes) -> {
             Topic topic = context.getImage().findTopic(partitionId.topicId());
-            if (topic != null) {
+            if (topic != null && !topic.isHidden()) {
                 topicsByName
                         .computeIfAbsent(topic.name(), name -> new DescribeLogDirsTopic().setName(name))
                         .partitions()

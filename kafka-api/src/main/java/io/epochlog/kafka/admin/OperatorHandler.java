@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.groups.api.GroupService;
 import io.epochlog.kafka.audit.AuditLog;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
@@ -14,6 +15,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
@@ -32,9 +34,10 @@ public final class OperatorHandler implements RequestDecoder {
     private static final int ELECTION_TIMEOUT_MS = 15_000;
 
     private final BrokerContext context;
+    private final GroupService groups;
 
-    public OperatorHandler(BrokerContext context) {
-
+    public OperatorHandler(BrokerContext context, GroupService groups) {
+        this.groups = groups;
         this.context = context;
     }
 
@@ -109,8 +112,58 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.DescribeFeatureVersion _ ->
                 callback.accept(
                         new OperatorResponse.ClusterVersion(context.getImage().getFeatureVersion()));
+            case OperatorRequest.ListHiddenTopics _,
+                    OperatorRequest.UndeleteTopic _,
+                    OperatorRequest.PurgeTopic _,
+                    OperatorRequest.UndeleteRecords _,
+                    OperatorRequest.PurgeRecords _,
+                    OperatorRequest.ListDeletedOffsets _ ->
+                context.refresher().refreshImage(_ -> handleUndeletion(request, exchange, callback));
             case OperatorRequest.FinalizeUpgrade _ ->
                 forwardRequest(new ControllerRequest.FinalizeUpgrade(), exchange, callback);
+        }
+    }
+
+    /** R17. A controller of an earlier release cannot decode these requests. */
+    private void handleUndeletion(OperatorRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {
+        if (context.getImage().getFeatureVersion() < FeatureVersion.V4) {
+            callback.accept(
+                    request instanceof OperatorRequest.ListHiddenTopics
+                            ? new OperatorResponse.HiddenTopics(List.of())
+                            : new OperatorResponse.Failure(
+                                    "this command needs featureVersion=4; run `epochlog cluster finalize-upgrade`"));
+            return;
+        }
+        switch (request) {
+            case OperatorRequest.UndeleteTopic(UUID topicId, String name) ->
+                forwardRequest(
+                        new ControllerRequest.UndeleteTopic(
+                                topicId,
+                                name,
+                                TopicIds.generateId(
+                                        context.getImage(), context.runtime().random())),
+                        exchange,
+                        callback);
+            case OperatorRequest.PurgeTopic(UUID topicId) ->
+                forwardRequest(new ControllerRequest.DeleteTopic(topicId, true), exchange, callback);
+            case OperatorRequest.UndeleteRecords undelete ->
+                forwardRequest(new ControllerRequest.UndeleteRecords(undelete.startOffsets()), exchange, callback);
+            case OperatorRequest.PurgeRecords purge ->
+                forwardRequest(new ControllerRequest.PurgeRecords(purge.startOffsets()), exchange, callback);
+            case OperatorRequest.ListDeletedOffsets(String groupId) ->
+                groups.listDeletedOffsets(
+                        groupId,
+                        offsets -> callback.accept(offsets.<OperatorResponse>map(OperatorResponse.DeletedOffsets::new)
+                                .orElseGet(() ->
+                                        new OperatorResponse.Failure("this broker is not the group's coordinator"))));
+            default ->
+                context.sendToController(
+                        new ControllerRequest.ListHiddenTopics(),
+                        ELECTION_TIMEOUT_MS,
+                        reply -> callback.accept(
+                                reply instanceof ControllerReply.HiddenTopics hidden
+                                        ? new OperatorResponse.HiddenTopics(hidden.topics())
+                                        : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message())));
         }
     }
 
@@ -122,7 +175,7 @@ public final class OperatorHandler implements RequestDecoder {
                 image.getBrokers().stream()
                         .map(broker -> broker.withProfile(broker.profile().selectListener(listenerName)))
                         .toList(),
-                image.getTopics().stream().map(Topic::name).sorted().toList());
+                image.listVisibleTopics().stream().map(Topic::name).sorted().toList());
     }
 
     private static OperatorResponse describeControllers(ControllerReply reply) {
@@ -135,7 +188,8 @@ public final class OperatorHandler implements RequestDecoder {
                         status.balancingLoad(),
                         status.declaredLostBrokerIds(),
                         status.movedBrokerIds(),
-                        status.fullShardIndexesByBroker())
+                        status.fullShardIndexesByBroker(),
+                        status.lastEarlyRelease())
                 : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message());
     }
 
@@ -185,6 +239,8 @@ public final class OperatorHandler implements RequestDecoder {
                 context.getImage().findTopic(election.partitionId().topicId());
             case ControllerRequest.SetProtection protection ->
                 context.getImage().findTopic(protection.topicId());
+            case ControllerRequest.DeleteTopic delete -> context.getImage().findTopic(delete.topicId());
+            case ControllerRequest.UndeleteTopic undelete -> context.getImage().findTopic(undelete.topicId());
             default -> null;
         };
         AuditLog.logRequest(exchange, action, List.of((topic == null ? "" : "topic=" + topic.name() + " ") + request));

@@ -136,6 +136,7 @@ public final class ReassignmentHandler {
             PartitionState state = image.findPartition(partitionId);
             if (originalReplicas != null
                     && topic != null
+                    && !topic.isHidden()
                     && state != null
                     && !state.targetReplicas().isEmpty()) {
                 topicsByName

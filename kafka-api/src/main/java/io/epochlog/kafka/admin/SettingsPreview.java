@@ -47,7 +47,9 @@ record SettingsPreview(BrokerContext context, OperatorRequest.PreviewSettings re
     private long countRecords(PartitionLeader leader, TopicConfig current, TopicConfig next) {
         PartitionLog log = leader.getLog();
         long nowMs = leader.getRetentionTimeMs();
-        long startOffset = log.findRetentionOffset(nowMs, current.getRetentionMs(), current.getRetentionBytes());
+        long startOffset = Math.max(
+                leader.getVisibleStartOffset(),
+                log.findRetentionOffset(nowMs, current.getRetentionMs(), current.getRetentionBytes()));
         long endOffset = next.isCompacted() && !current.isCompacted()
                 ? log.getHighWatermark()
                 : log.findRetentionOffset(nowMs, next.getRetentionMs(), next.getRetentionBytes());

@@ -13,6 +13,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.setting.TopicConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -84,7 +85,9 @@ public final class TopicAdminHandler {
                 Topic topic = KafkaIds.findTopic(context.getImage(), requested.name(), requested.topicId());
                 DeletableTopicResult result = topic == null
                         ? new DeletableTopicResult().setName(requested.name()).setTopicId(requested.topicId())
-                        : new DeletableTopicResult().setName(topic.name()).setTopicId(KafkaIds.toKafkaUuid(topic.id()));
+                        : new DeletableTopicResult()
+                                .setName(topic.name())
+                                .setTopicId(KafkaIds.toKafkaUuid(topic.getClientId()));
                 response.responses().add(result);
                 ApiError refusal = entries.isDuplicate(requested)
                         ? DuplicateEntries.ERROR
@@ -94,15 +97,18 @@ public final class TopicAdminHandler {
                     continue;
                 }
                 barrier.addPart();
-                forwarder.sendChange(new ControllerRequest.DeleteTopic(KafkaIds.toUuid(result.topicId())), reply -> {
-                    ApiError error = reply instanceof ControllerReply.Failure failure
-                            ? ApiError.convertFailure(failure)
-                            : findRecreationError(requested.name(), imageCurrent);
-                    if (error != null) {
-                        result.setErrorCode(error.getCode()).setErrorMessage(error.message());
-                    }
-                    barrier.completePart();
-                });
+                forwarder.sendChange(
+                        new ControllerRequest.DeleteTopic(
+                                Objects.requireNonNull(topic).id()),
+                        reply -> {
+                            ApiError error = reply instanceof ControllerReply.Failure failure
+                                    ? ApiError.convertFailure(failure)
+                                    : findRecreationError(requested.name(), imageCurrent);
+                            if (error != null) {
+                                result.setErrorCode(error.getCode()).setErrorMessage(error.message());
+                            }
+                            barrier.completePart();
+                        });
             }
             barrier.completePart();
         });

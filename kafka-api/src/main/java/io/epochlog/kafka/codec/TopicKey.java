@@ -23,7 +23,7 @@ public record TopicKey(long idHighBits, long idLowBits, String name) implements 
     }
 
     public @Nullable Topic findTopic(MetadataImage image) {
-        return hasId() ? image.findTopic(getId()) : image.findTopic(name);
+        return hasId() ? image.findVisibleTopic(getId()) : image.findTopic(name);
     }
 
     /** Keeps a hash map fast when a client sends colliding keys. */

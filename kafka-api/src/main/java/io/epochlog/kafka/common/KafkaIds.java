@@ -29,7 +29,7 @@ public final class KafkaIds {
     /** Finds the topic that a request names by {@code id}, or by {@code name} if {@code id} is zero. */
     public static @Nullable Topic findTopic(MetadataImage image, @Nullable String name, Uuid id) {
         if (!id.equals(Uuid.ZERO_UUID)) {
-            return image.findTopic(toUuid(id));
+            return image.findVisibleTopic(toUuid(id));
         }
         return name == null ? null : image.findTopic(name);
     }

@@ -37,8 +37,9 @@ public final class LeaderResolver {
 
     /** R1: returns the leadership if it is serving and its epoch is the one that the client named, if any. */
     public @Nullable PartitionLeader findServingLeader(@Nullable Topic topic, int partitionIndex, int clientEpoch) {
-        PartitionLeader leader =
-                topic == null ? null : replicas.findLeader(new PartitionId(topic.id(), partitionIndex));
+        PartitionLeader leader = topic == null || topic.isHidden()
+                ? null
+                : replicas.findLeader(new PartitionId(topic.id(), partitionIndex));
         return leader != null && leader.isServing() && (clientEpoch < 0 || clientEpoch == leader.getEpoch())
                 ? leader
                 : null;

@@ -227,7 +227,10 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         }
         PartitionLog log = servingLeader.getLog();
         long offset = getOffset();
-        return offset >= log.getLogStartOffset() && offset < getEndOffset(log) ? log : null;
+        return offset >= Math.max(log.getLogStartOffset(), servingLeader.getVisibleStartOffset())
+                        && offset < getEndOffset(log)
+                ? log
+                : null;
     }
 
     /** Returns null unless {@link #findReadableLog} returns a log. */
@@ -328,7 +331,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
                 || withheld
                 || !gaps.equals(servingLeader.getGaps())
                 || getOffset() >= getRemoteEndOffset(servingLeader)
-                || getOffset() < servingLeader.getLogStartOffset()) {
+                || getOffset() < servingLeader.getVisibleStartOffset()) {
             return false;
         }
         if (remoteReader == null) {
@@ -502,12 +505,12 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
             if (!confirmed || !checkedLeader.isServing()) {
                 refuseAsNotServing();
             } else if (isOutOfRange(checkedLeader)) {
-                if (fetchOffset >= 0 && getOffset() < checkedLeader.getLogStartOffset()) {
+                if (fetchOffset >= 0 && getOffset() < checkedLeader.getVisibleStartOffset()) {
                     listener.handleExpiredPosition(
-                            this, gaps.countRecords(fetchOffset, checkedLeader.getLogStartOffset()));
+                            this, gaps.countRecords(fetchOffset, checkedLeader.getVisibleStartOffset()));
                 }
                 if (gaps.isPredecessorPosition(fetchOffset)) {
-                    readOffset = checkedLeader.getLogStartOffset();
+                    readOffset = checkedLeader.getVisibleStartOffset();
                 } else {
                     setError(Errors.OFFSET_OUT_OF_RANGE);
                     setLogBounds(checkedLeader);
@@ -535,7 +538,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     private boolean isOutOfRange(PartitionLeader checkedLeader) {
         PartitionLog log = checkedLeader.getLog();
         long offset = getOffset();
-        return offset < checkedLeader.getLogStartOffset()
+        return offset < checkedLeader.getVisibleStartOffset()
                 || (offset > log.getHighWatermark()
                         && offset > Math.max(log.getLogEndOffset(), gaps.getMinRecordOffset())
                         && checkedLeader.isEpochCommitted());

@@ -209,7 +209,7 @@ public final class OffsetLookupHandler {
                 || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
             Runnable answer = () -> answerEarliestOffset(leader, timestamp, onError, onFound);
             PartitionState state = context.getImage().findPartition(leader.getPartitionId());
-            long minOffset = state == null ? 0 : state.minLogStartOffset();
+            long minOffset = state == null ? 0 : state.getVisibleStartOffset();
             if (minOffset > log.getHighWatermark()
                     && minOffset <= log.getLogEndOffset()
                     && context.getImage().getHistory().isStable()) {
@@ -217,7 +217,7 @@ public final class OffsetLookupHandler {
                 // start. That one is from an earlier epoch, and was durable before this leader began.
                 long offset = leader.getGaps().skipBackward(minOffset);
                 confirmLeadership(leader, onError, () -> onFound.accept(describeOffset(log, offset)));
-            } else if (!leader.isLogStartCommitted() || minOffset > leader.getLogStartOffset()) {
+            } else if (!leader.isLogStartCommitted() || minOffset > leader.getVisibleStartOffset()) {
                 // When its epoch commits, a new leader has replicated its log start and removed the deleted records.
                 confirmHighWatermark(leader, onError, answer);
             } else {
@@ -334,7 +334,12 @@ public final class OffsetLookupHandler {
                 }
             };
             if (leader.isServing()) {
-                leader.getLog().findOffsetByTimestamp(timestamp, leader.getMaxValidTimestampMs(), localCompletion);
+                leader.getLog()
+                        .findOffsetByTimestamp(
+                                timestamp,
+                                leader.getMaxValidTimestampMs(),
+                                leader.getVisibleStartOffset(),
+                                localCompletion);
             } else {
                 localCompletion.accept(new TimestampLookup.Interrupted());
             }

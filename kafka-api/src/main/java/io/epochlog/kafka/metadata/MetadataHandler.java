@@ -255,7 +255,7 @@ public final class MetadataHandler {
         long estimateResponseBytes() {
             MetadataImage image = context.getImage();
             Stream<Topic> topics = requestedTopics == null
-                    ? image.getTopics().stream()
+                    ? image.listVisibleTopics().stream()
                     : requestedTopics.stream()
                             .flatMap(topic ->
                                     Stream.ofNullable(KafkaIds.findTopic(image, topic.name(), topic.topicId())));
@@ -295,7 +295,7 @@ public final class MetadataHandler {
                     image, exchange.getSession(), requestedTopics != null && !requestedTopics.isEmpty());
             short version = exchange.getVersion();
             if (requestedTopics == null) {
-                image.getTopics()
+                image.listVisibleTopics()
                         .forEach(topic -> response.topics().add(cache.getResponseTopic(image, topic, version)));
             } else {
 

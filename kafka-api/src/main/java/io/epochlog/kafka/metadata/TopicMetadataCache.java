@@ -38,6 +38,9 @@ final class TopicMetadataCache {
                 case MetadataRecord.PutBroker put ->
                     markBrokerChanged(put.broker().identity().brokerId());
                 case MetadataRecord.RemoveBroker removal -> markBrokerChanged(removal.brokerId());
+                // An undeletion can change the name and the ID.
+                case MetadataRecord.PutTopic put
+                when put.undeleteState() != null -> versionsByTopicId.remove(put.topicId());
                 case MetadataRecord.RemoveTopic removal -> versionsByTopicId.remove(removal.topicId());
                 // Only a snapshot repeats this record, and a snapshot omits removed brokers.
                 case MetadataRecord.SetClusterId _ -> {

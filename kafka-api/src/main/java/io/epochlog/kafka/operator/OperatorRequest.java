@@ -122,4 +122,28 @@ public sealed interface OperatorRequest {
     /** Asks for the receiver's {@link OperatorResponse.Release}. */
     @WireTag(462)
     record DescribeRelease() implements OperatorRequest {}
+
+    /** R17. Answered with {@code HiddenTopics}. */
+    @WireTag(740)
+    record ListHiddenTopics() implements OperatorRequest {}
+
+    /** Makes a hidden topic visible as {@code name}. Answered with {@code Success}. */
+    @WireTag(741)
+    record UndeleteTopic(UUID topicId, String name) implements OperatorRequest {}
+
+    /** Deletes a visible or hidden topic for good. Answered with {@code Success}. */
+    @WireTag(742)
+    record PurgeTopic(UUID topicId) implements OperatorRequest {}
+
+    /** Makes the hidden records below the visible {@code startOffsets} visible. Answered with {@code Success}. */
+    @WireTag(743)
+    record UndeleteRecords(Map<PartitionId, Long> startOffsets) implements OperatorRequest {}
+
+    /** Deletes the hidden records below {@code startOffsets} for good. Answered with {@code Success}. */
+    @WireTag(744)
+    record PurgeRecords(Map<PartitionId, Long> startOffsets) implements OperatorRequest {}
+
+    /** Answered with {@code DeletedOffsets}, by the group's coordinator only. */
+    @WireTag(745)
+    record ListDeletedOffsets(String groupId) implements OperatorRequest {}
 }

@@ -1,15 +1,19 @@
 package io.epochlog.kafka.operator;
 
+import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.EarlyRelease;
+import io.epochlog.metadata.control.HiddenTopic;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.storage.api.QuarantineDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to an {@link OperatorRequest}. */
 public sealed interface OperatorResponse {
@@ -62,7 +66,8 @@ public sealed interface OperatorResponse {
             @Since(4) boolean balancingLoad,
             @Since(4) List<Integer> declaredLostBrokerIds,
             @Since(4) List<Integer> movedBrokerIds,
-            @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker)
+            @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker,
+            @Since(4) @Nullable EarlyRelease lastEarlyRelease)
             implements OperatorResponse {}
 
     /** The checksum of the batches up to {@code endOffset}, headers included. */
@@ -112,4 +117,11 @@ public sealed interface OperatorResponse {
     @WireTag(460)
     record Usage(long usableDiskBytes, long produceP99Ms, List<ClientUsage> busiestClients)
             implements OperatorResponse {}
+
+    /** The oldest deletion is first. */
+    @WireTag(740)
+    record HiddenTopics(List<HiddenTopic> topics) implements OperatorResponse {}
+
+    @WireTag(745)
+    record DeletedOffsets(List<DeletedOffset> offsets) implements OperatorResponse {}
 }

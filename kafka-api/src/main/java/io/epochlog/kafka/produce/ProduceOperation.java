@@ -239,7 +239,7 @@ final class ProduceOperation implements ResponseFrame {
                     exchange.getSession().renewConnectionId();
                 }
             } else if (entry == null) {
-                boolean deleted = context.getImage().isTopicDeleted(topicKey.getId());
+                boolean deleted = context.getImage().isDeletedForClients(topicKey.getId());
                 setError(deleted ? ProduceErrors.DELETED_TOPIC : ApiError.UNKNOWN_PRODUCE_PARTITION);
             } else {
                 appendBatch(entry, batch);
@@ -352,7 +352,7 @@ final class ProduceOperation implements ResponseFrame {
             sequenceReused = reused;
             if (status == AppendResult.Status.COMMITTED) {
                 baseOffset = resultOffset;
-                logStartOffset = Objects.requireNonNull(leader).getLogStartOffset();
+                logStartOffset = Objects.requireNonNull(leader).getVisibleStartOffset();
             }
             leader = null;
             owner.context().shards().executeOn(originIndex, this);

@@ -101,7 +101,7 @@ final class AccessCheck<R> {
         if (topicId.equals(Uuid.ZERO_UUID)) {
             return findTopicError(operation, Objects.requireNonNullElse(name, ""));
         }
-        Topic topic = image.findTopic(KafkaIds.toUuid(topicId));
+        Topic topic = image.findVisibleTopic(KafkaIds.toUuid(topicId));
         if (topic == null) {
             return new ApiError(Errors.UNKNOWN_TOPIC_ID, "topicId=" + topicId + " is unknown");
         }

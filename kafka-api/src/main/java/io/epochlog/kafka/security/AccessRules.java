@@ -60,6 +60,7 @@ public final class AccessRules {
                     OperatorRequest.DescribeControllers _,
                     OperatorRequest.DescribeTopic _,
                     OperatorRequest.DescribeGaps _,
+                    OperatorRequest.ListHiddenTopics _,
                     OperatorRequest.ListSlowBrokers _,
                     OperatorRequest.DescribeReplicas _,
                     OperatorRequest.ListWritablePartitions _,

@@ -74,7 +74,7 @@ final class TopicAccessRules {
         ApiError error = check.findTopicError(AclOperation.WRITE, topic.name(), topic.topicId());
         return error != null
                         && error.error() == Errors.UNKNOWN_TOPIC_ID
-                        && !check.getImage().isTopicDeleted(KafkaIds.toUuid(topic.topicId()))
+                        && !check.getImage().isDeletedForClients(KafkaIds.toUuid(topic.topicId()))
                 ? ApiError.UNKNOWN_PRODUCE_PARTITION
                 : error;
     }

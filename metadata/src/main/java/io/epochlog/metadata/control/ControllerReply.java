@@ -9,6 +9,7 @@ import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link ControllerRequest}. Any request can be answered with {@link Failure}. */
 public sealed interface ControllerReply {
@@ -51,7 +52,8 @@ public sealed interface ControllerReply {
             @Since(4) boolean balancingLoad,
             @Since(4) List<Integer> declaredLostBrokerIds,
             @Since(4) List<Integer> movedBrokerIds,
-            @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker)
+            @Since(4) Map<Integer, List<Integer>> fullShardIndexesByBroker,
+            @Since(4) @Nullable EarlyRelease lastEarlyRelease)
             implements ControllerReply {}
 
     /**
@@ -72,4 +74,9 @@ public sealed interface ControllerReply {
     /** The replicas that each partition had before its reassignment in progress. */
     @WireTag(40)
     record OriginalAssignments(Map<PartitionId, List<Integer>> replicasByPartition) implements ControllerReply {}
+
+    /** The oldest deletion is first. */
+    @WireTag(741)
+    @Since(4)
+    record HiddenTopics(List<HiddenTopic> topics) implements ControllerReply {}
 }

@@ -38,8 +38,33 @@ public sealed interface ControllerRequest {
             boolean validateOnly)
             implements ControllerRequest {}
 
+    /** R17: hides the topic, or with {@code purge} deletes it for good, also if it is hidden. */
     @WireTag(3)
-    record DeleteTopic(UUID topicId) implements ControllerRequest {}
+    record DeleteTopic(UUID topicId, @Since(4) boolean purge) implements ControllerRequest {
+        public DeleteTopic(UUID topicId) {
+            this(topicId, false);
+        }
+    }
+
+    /** R17: makes a hidden topic visible as {@code name}. If that is a new name, clients get {@code aliasId} as its ID. */
+    @WireTag(740)
+    @Since(4)
+    record UndeleteTopic(UUID topicId, String name, UUID aliasId) implements ControllerRequest {}
+
+    /** Answered with {@code HiddenTopics}. */
+    @WireTag(741)
+    @Since(4)
+    record ListHiddenTopics() implements ControllerRequest {}
+
+    /** R17: makes the hidden records of partitions visible. {@code startOffsets} are their visible log starts. */
+    @WireTag(742)
+    @Since(4)
+    record UndeleteRecords(Map<PartitionId, Long> startOffsets) implements ControllerRequest {}
+
+    /** R17: deletes the hidden records below {@code startOffsets} for good. */
+    @WireTag(743)
+    @Since(4)
+    record PurgeRecords(Map<PartitionId, Long> startOffsets) implements ControllerRequest {}
 
     /** Adds the ACLs if {@code present}, and removes them otherwise. */
     @WireTag(30)
@@ -145,7 +170,7 @@ public sealed interface ControllerRequest {
     record ListReassignments() implements ControllerRequest {}
 
     /**
-     * Raises {@code minLogStartOffset} to {@code offset}, which the leader of {@code epoch} has committed.
+     * Raises the visible log start to {@code offset}, which the leader of {@code epoch} has committed.
      *
      * @param toHighWatermark whether the leader chose {@code offset} when the client's request arrived
      */

@@ -51,10 +51,11 @@ public sealed interface PartitionProposal {
     @WireTag(4)
     record HandOver(PartitionId partitionId, int epoch, boolean diskFull) implements PartitionProposal {}
 
-    /** R12. The sender's log ended at {@code endOffset} when it applied its topic's deletion. It is sent only once. */
+    /** R12. The sender's log ended at {@code endOffset} when it applied its topic's deletion, in the image at {@code imageIndex}.
+     * It is sent only once. */
     @Since(4)
     @WireTag(500)
-    record ReportDeletedEnd(PartitionId partitionId, long endOffset) implements PartitionProposal {}
+    record ReportDeletedEnd(PartitionId partitionId, long endOffset, long imageIndex) implements PartitionProposal {}
 
     /** The leader of {@code epoch} asks to lead in a new epoch, which makes consumers validate their positions. */
     @Since(2)

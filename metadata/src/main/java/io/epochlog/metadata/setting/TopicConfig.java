@@ -112,6 +112,10 @@ public record TopicConfig(
         return getRetentionLimit(TopicSetting.RETENTION_BYTES);
     }
 
+    public long getUndeleteRetentionMs() {
+        return Long.parseLong(getValue(TopicSetting.UNDELETE_RETENTION_MS));
+    }
+
     public boolean isCompacted() {
         return getValue(TopicSetting.CLEANUP_POLICY).contains("compact");
     }

@@ -18,6 +18,12 @@ public enum TopicSetting {
             "-1",
             SettingType.createLong(Long.MIN_VALUE).clampTo(-1, Long.MAX_VALUE),
             "Bytes per partition above which the oldest records may be deleted; -1 for no limit."),
+    UNDELETE_RETENTION_MS(
+            "undelete.retention.ms",
+            "undelete.retention.ms",
+            "86400000",
+            SettingType.createLong(0),
+            "Milliseconds for which a deletion can be undone; 0 makes it final at once."),
     MIN_INSYNC_REPLICAS(
             "min.insync.replicas",
             "min.insync.replicas",
@@ -235,7 +241,9 @@ public enum TopicSetting {
 
     /** Returns whether a broker of an earlier release would disregard another value than the default. */
     public boolean needsFeatureVersion4() {
-        return this == MESSAGE_TIMESTAMP_BEFORE_MAX_MS || this == MAX_DECOMPRESSED_MESSAGE_BYTES;
+        return this == MESSAGE_TIMESTAMP_BEFORE_MAX_MS
+                || this == MAX_DECOMPRESSED_MESSAGE_BYTES
+                || this == UNDELETE_RETENTION_MS;
     }
 
     /** Returns the canonical form of {@code value}, or throws an {@link IllegalArgumentException} that names the cause. */

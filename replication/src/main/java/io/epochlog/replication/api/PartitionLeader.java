@@ -143,9 +143,12 @@ public interface PartitionLeader {
                 : Math.max(getGaps().skipBackward(stableOffset), getEarliestOffset());
     }
 
+    /** R17: returns the offset below which no client may read. The log can still hold deleted records there. */
+    long getVisibleStartOffset();
+
     /** Returns the log start for clients: the offset of the first record, or the latest offset if there is none. */
     default long getEarliestOffset() {
-        return Math.min(getGaps().skipForward(getLogStartOffset()), getLatestOffset());
+        return Math.min(getGaps().skipForward(getVisibleStartOffset()), getLatestOffset());
     }
 
     /** Asks the controller for a new epoch with the same leader, at most once a second. Requires a gap. */

@@ -62,6 +62,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     private long logStartBarrier;
     private long minLogStartOffset;
     private @Nullable RemoteLog remoteLog;
+    private long hiddenEndOffset;
     private OffsetGaps gaps = OffsetGaps.NONE;
     private long lastAppendMs;
     private Phase phase = Phase.STARTING;
@@ -266,6 +267,11 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         return gaps;
     }
 
+    @Override
+    public long getVisibleStartOffset() {
+        return Math.max(getLogStartOffset(), Math.min(hiddenEndOffset, log.getHighWatermark()));
+    }
+
     /** Each replica applies a compaction of the offsets log at its own time. As in Kafka, none moves the earliest offset. */
     @Override
     public long getEarliestOffset() {
@@ -309,7 +315,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         }
         minInSyncCount = config.getMinInSyncReplicas();
         getLog().setMaxTimestampAheadMs(config.getMaxTimestampAheadMs());
-        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit());
+        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit() && !topic.isHidden());
         // A reassignment appends its replicas to the assignment, so the first three are never new, also if the count is
         // unknown.
         throttledBrokerIds = state.targetReplicas().isEmpty()
@@ -328,6 +334,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
             minLogStartOffset = state.minLogStartOffset();
         }
         removeDeletedRecords();
+        hideDeletedRecords(state);
         isr.applyState(state);
         if (!isStarted() && state.isEpochStarted()) {
             startEpoch(Objects.requireNonNull(state.lastStart()));
@@ -610,6 +617,17 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         advanceLogStart(Math.min(minLogStartOffset, log.getHighWatermark()));
     }
 
+    /** R17: records that were hidden stay so until the log start has passed them, which waits for stable metadata. */
+    private void hideDeletedRecords(PartitionState state) {
+        long previousOffset = getVisibleStartOffset();
+        hiddenEndOffset = state.hiddenRanges().isEmpty()
+                ? Math.min(hiddenEndOffset, state.minLogStartOffset())
+                : state.getVisibleStartOffset();
+        if (getVisibleStartOffset() != previousOffset) {
+            listeners.notifyListeners(LeaderListener::handleLogStartChange);
+        }
+    }
+
     @Override
     public void raiseMinLogStart(long offset) {
         minLogStartOffset = Math.max(minLogStartOffset, offset);
@@ -636,7 +654,11 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
             phase = Phase.COMMITTED;
             leaderSet.handleEpochCommit();
         }
+        boolean raisesVisibleStart = hiddenEndOffset > log.getHighWatermark();
         log.advanceHighWatermark(commitOffset);
+        if (raisesVisibleStart) {
+            listeners.notifyListeners(LeaderListener::handleLogStartChange);
+        }
         if (minLogStartOffset > log.getLogStartOffset()) {
             removeDeletedRecords();
         }

@@ -142,7 +142,7 @@ public final class RetentionTask {
                         findDueOffset(leader, stampTimeMs, config.getRetentionMs(), computeRetainedBytes(leader)),
                         findObservedOffset(leader, observedAges, timeMs));
                 // A follower with a full disk needs the expiry before it can copy anything.
-                if (offset > leader.getLogStartOffset()
+                if (offset > leader.getVisibleStartOffset()
                         && (!leader.getLog().isLogStartInUse() || leader.hasFullFollower())) {
                     expiries.add(new Expiry(leader, config, timeMs, offset));
                 }
@@ -158,7 +158,7 @@ public final class RetentionTask {
                 expiry.timeMs(),
                 ExpiryPacer.addTolerance(expiry.config().getRetentionMs()),
                 ExpiryPacer.addTolerance(computeRetainedBytes(leader)));
-        return overdueOffset > leader.getLogStartOffset() || leader.hasFullFollower();
+        return overdueOffset > leader.getVisibleStartOffset() || leader.hasFullFollower();
     }
 
     /** S8: a local result at the local start says nothing about the records before it. */
@@ -215,7 +215,7 @@ public final class RetentionTask {
     private static long computeRetainedBytes(Leader leader) {
         long retentionBytes = leader.getConfig().getRetentionBytes();
         long gapBytes = leader.getGaps().gaps().stream()
-                .filter(gap -> gap.startOffset() > leader.getLog().getLogStartOffset())
+                .filter(gap -> gap.startOffset() > leader.getVisibleStartOffset())
                 .mapToLong(gap -> GapBatches.computeSizeBytes(gap.endOffset() - gap.startOffset()))
                 .sum();
         return retentionBytes < 0 ? -1 : Math.min(retentionBytes, Long.MAX_VALUE - gapBytes) + gapBytes;
@@ -228,7 +228,7 @@ public final class RetentionTask {
         }
 
         boolean isCurrent() {
-            return !leader.hasEnded() && leader.getConfig().equals(config) && offset > leader.getLogStartOffset();
+            return !leader.hasEnded() && leader.getConfig().equals(config) && offset > leader.getVisibleStartOffset();
         }
 
         Expiry applyLimit(Map<PartitionId, Long> releasedOffsets) {

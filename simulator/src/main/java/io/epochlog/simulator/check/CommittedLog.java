@@ -43,6 +43,7 @@ public final class CommittedLog {
     private long highestDeletedOffset;
     private long deletedOffset;
     private int deletionEpoch;
+    private long undeletableOffset;
 
     public CommittedLog(PartitionId partitionId, boolean hasRecordIds) {
         this.partitionId = partitionId;
@@ -149,18 +150,19 @@ public final class CommittedLog {
         }
     }
 
-    /** Checks that the leader of an epoch after a deletion exposes no deleted record. */
-    public void checkDeletion(int brokerId, PartitionLog log) {
-        checkDeletion(brokerId, log, log.getLogStartOffset());
+    /** Notes a request, successful or not, to undelete the records of a partition whose visible log start is {@code offset}. */
+    public void recordUndeletionRequest(long offset) {
+        undeletableOffset = Math.max(undeletableOffset, offset);
     }
 
-    /** The same for a leader whose records begin at {@code logStartOffset}, in either tier. */
-    public void checkDeletion(int brokerId, PartitionLog log, long logStartOffset) {
+    /** Checks that the leader of an epoch after a deletion exposes no deleted record. */
+    public void checkDeletion(int brokerId, PartitionLog log, long visibleStartOffset) {
         if (log.getEndPosition().epoch() > deletionEpoch
-                && logStartOffset < Math.min(deletedOffset, log.getHighWatermark())) {
+                && deletedOffset > undeletableOffset
+                && visibleStartOffset < Math.min(deletedOffset, log.getHighWatermark())) {
             throw createViolation(
                     "deletion",
-                    "leader=" + brokerId + " has logStartOffset=" + logStartOffset + ", below deletedOffset="
+                    "leader=" + brokerId + " has logStartOffset=" + visibleStartOffset + ", below deletedOffset="
                             + deletedOffset);
         }
     }

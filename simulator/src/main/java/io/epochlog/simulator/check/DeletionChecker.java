@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -74,6 +75,7 @@ public final class DeletionChecker {
                                     batch.nextOffset(),
                                     batch.iterator().hasNext(),
                                     batch.sizeInBytes(),
+                                    Objects.requireNonNull(batch.countOrNull()),
                                     trueTimeMs.getAsLong()));
         }
     }
@@ -130,7 +132,7 @@ public final class DeletionChecker {
                 .flatMap(end -> observed.getBatches(end.getKey()).tailMap(batch.endOffset()).values().stream()
                         .filter(later -> later.endOffset() <= end.getValue()))
                 .filter(later -> later.hasRecords() && later.appendTimeMs() <= timeMs)
-                .mapToLong(Batch::sizeBytes)
+                .mapToLong(later -> config.isCompacted() ? later.getMaxCompactedBytes() : later.sizeBytes())
                 .sum();
         return config.getRetentionBytes() >= 0 && laterBytes >= config.getRetentionBytes();
     }
@@ -139,7 +141,12 @@ public final class DeletionChecker {
         return logs.computeIfAbsent(partitionId, _ -> new ObservedLog());
     }
 
-    private record Batch(long endOffset, boolean hasRecords, int sizeBytes, long appendTimeMs) {}
+    private record Batch(long endOffset, boolean hasRecords, int sizeBytes, int recordCount, long appendTimeMs) {
+        /** Compaction can replace a small record by the digests of all the batch's records, which are larger. */
+        long getMaxCompactedBytes() {
+            return sizeBytes + 20L + 18L * recordCount;
+        }
+    }
 
     private static final class ObservedLog {
         final Map<Integer, NavigableMap<Long, Batch>> batchesByEpoch = new HashMap<>();

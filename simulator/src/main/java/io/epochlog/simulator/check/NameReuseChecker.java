@@ -3,9 +3,12 @@ package io.epochlog.simulator.check;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R12: checks that a topic has no record below an offset that a deleted topic of its name committed. A consumer that has
@@ -14,6 +17,9 @@ import java.util.Map;
 final class NameReuseChecker {
     private final Map<PartitionId, NamedLog> logs = new LinkedHashMap<>();
     private final List<Succession> successions = new ArrayList<>();
+
+    /** R17: a hidden topic can commit further records, which no consumer of its name sees. */
+    private final Map<CommittedLog, Long> visibleEndOffsets = new HashMap<>();
 
     private record NamedLog(Topic topic, CommittedLog committed) {}
 
@@ -33,9 +39,18 @@ final class NameReuseChecker {
         }
     }
 
+    /** {@code topic} is from the leader's metadata. */
+    void recordCommit(@Nullable Topic topic, PartitionId partitionId) {
+        NamedLog log = Objects.requireNonNull(logs.get(partitionId));
+        if (topic == null
+                || (!topic.isHidden() && topic.name().equals(log.topic().name()))) {
+            visibleEndOffsets.put(log.committed(), log.committed().getEndOffset());
+        }
+    }
+
     void checkOffsets() {
         for (Succession succession : successions) {
-            long endOffset = succession.predecessor().getEndOffset();
+            long endOffset = visibleEndOffsets.getOrDefault(succession.predecessor(), 0L);
             if (succession.successor().hasRecordsBetween(0, endOffset)) {
                 throw succession
                         .successor()

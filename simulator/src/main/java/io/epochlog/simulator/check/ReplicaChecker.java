@@ -269,6 +269,7 @@ public final class ReplicaChecker {
         private LogPosition durable = LogPosition.EMPTY;
         private long verifiedOffset;
         private long checkedLogStartOffset;
+        private long checkedVisibleStartOffset;
 
         ObservedReplica(SimulatedBroker broker, int shardIndex, PartitionLog log, ObservedPartition partition) {
             this.broker = broker;
@@ -340,10 +341,20 @@ public final class ReplicaChecker {
             }
             if (offset != checkedLogStartOffset) {
                 checkedLogStartOffset = offset;
-                committed.recordDeletedOffset(offset);
-                deletionChecker.checkLogStart(
-                        name, partitionId, offset, committed.findEpochAt(log.getEpochHistory(), offset - 1));
+                checkDeletedOffset(offset);
             }
+            long visibleOffset = leader == null ? 0 : leader.getVisibleStartOffset();
+            if (visibleOffset > offset && visibleOffset != checkedVisibleStartOffset) {
+                checkedVisibleStartOffset = visibleOffset;
+                committed.recordLogStart(visibleOffset);
+                checkDeletedOffset(visibleOffset);
+            }
+        }
+
+        private void checkDeletedOffset(long offset) {
+            committed.recordDeletedOffset(offset);
+            deletionChecker.checkLogStart(
+                    name, log.getPartitionId(), offset, committed.findEpochAt(log.getEpochHistory(), offset - 1));
         }
 
         /** A log that ends below the horizon starts again empty. R2: a recorded ISR member has reported it as lost before. */
@@ -376,7 +387,7 @@ public final class ReplicaChecker {
                 return;
             }
             committed.checkLeader(broker.getBrokerId(), log);
-            committed.checkDeletion(broker.getBrokerId(), log, leader.getLogStartOffset());
+            committed.checkDeletion(broker.getBrokerId(), log, leader.getVisibleStartOffset());
             long highWatermark = log.getHighWatermark();
             if (leader.isEpochCommitted()) {
                 Map<Integer, Long> offsets = partition.durableOffsets.getOrDefault(leader.getEpoch(), Map.of());
@@ -390,6 +401,12 @@ public final class ReplicaChecker {
                 }
                 committed.recordCommit(log.getEpochHistory(), highWatermark);
                 deletionChecker.recordCommit(log);
+                nameReuseChecker.recordCommit(
+                        broker.node()
+                                .getController()
+                                .getImage()
+                                .findTopic(log.getPartitionId().topicId()),
+                        log.getPartitionId());
             }
         }
 

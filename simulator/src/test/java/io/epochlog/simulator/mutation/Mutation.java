@@ -74,7 +74,7 @@ enum Mutation {
             (code, _) -> code.pop2().iconst_0())),
     R11_EXPIRY_WITHOUT_CONFIRMATION(
             "deleted the records below",
-            Patch.overrideResult("controller.admin.TopicOperations#hasCurrentLimits -> hasLimitsOf", true)),
+            Patch.overrideResult("controller.admin.RecordDeletions#hasCurrentLimits -> hasLimitsOf", true)),
     R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK(
             "deleted the records below",
             Patch.renameCall("controller.RetentionTimeSource#getTimeMs -> getMonotonicMs", "getWallClockMs"),
@@ -98,6 +98,24 @@ enum Mutation {
     R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK(
             "reuses an offset",
             Patch.renameCall("replication.ReplicaSet#reportDeletedEnd -> getLogEndOffset", "getHighWatermark")),
+    R17_HIDDEN_TOPIC_KEEPS_ITS_EPOCH(
+            "was acknowledged",
+            Patch.replaceCall("controller.admin.TopicDeletions#hideTopic -> addRecords", (code, _) -> code.pop2())),
+    R17_TOPIC_RETURNS_AFTER_SUCCESSOR(
+            "reuses an offset",
+            Patch.overrideResult("controller.admin.TopicDeletions#undeleteTopic -> hasHadSuccessor", false)),
+    R17_RENAMED_TOPIC_KEEPS_ITS_ID(
+            "was acknowledged",
+            Patch.replaceCall("controller.admin.TopicDeletions#undeleteTopic -> withAlias", (code, _) -> code.pop())),
+    R17_HIDDEN_TOPIC_IS_PURGED_EARLY(
+            "purged early",
+            Patch.replaceCall(
+                    "controller.admin.HiddenDataRelease#reviewTopic -> getUndeleteRetentionMs",
+                    (code, _) -> code.pop().lconst_0())),
+    R17_LEADER_SERVES_HIDDEN_RECORDS(
+            "below deletedOffset",
+            Patch.replaceCall(
+                    "replication.leader.Leader#handleMetadata -> hideDeletedRecords", (code, _) -> code.pop2())),
     R16_RESTORED_CONTROLLERS_ACT(
             Patch.overrideResult("controller.protocol.MetadataReport#refusesImage -> equals", false),
             Patch.replaceCall(
@@ -330,7 +348,12 @@ enum Mutation {
                 latestVersion && profile.hasFaults(FaultKind.CLOCK_JUMP, FaultKind.RETENTION_CHANGE);
             case R11_AGE_BY_OWN_CLOCK ->
                 !latestVersion && profile.hasFaults(FaultKind.TEMPORARY_CLOCK_JUMP, FaultKind.RETENTION_CHANGE);
-            case R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK ->
+            case R17_LEADER_SERVES_HIDDEN_RECORDS -> latestVersion && profile.hasFaults(FaultKind.RECORD_DELETION);
+            case R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK,
+                    R17_HIDDEN_TOPIC_KEEPS_ITS_EPOCH,
+                    R17_TOPIC_RETURNS_AFTER_SUCCESSOR,
+                    R17_RENAMED_TOPIC_KEEPS_ITS_ID,
+                    R17_HIDDEN_TOPIC_IS_PURGED_EARLY ->
                 latestVersion && hasFewKinds && profile.hasFaults(FaultKind.TOPIC_CHANGE);
             case DELETED_FILES_ARE_NOT_RESTORED -> profile.hasFaults(FaultKind.DELETED_FILE);
             case FORCED_ELECTION_REUSES_OFFSETS,

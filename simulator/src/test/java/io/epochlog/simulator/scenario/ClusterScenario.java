@@ -9,6 +9,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedBroker;
@@ -66,10 +67,15 @@ final class ClusterScenario extends Scenario {
             cluster.addObjectStore();
         }
         cluster.startAllNodes();
+        // Unless a test asks for hidden data, a deletion removes the records from the logs.
+        Map<String, String> allSettings = new HashMap<>(topicSettings);
+        if (settings.controller().initialFeatureVersion() >= FeatureVersion.V4) {
+            allSettings.putIfAbsent("undelete.retention.ms", "0");
+        }
         assertThat(callController(
                         A,
                         new ControllerRequest.CreateTopic(
-                                TOPIC_ID, TOPIC_NAME, -1, -1, assignments, topicSettings, false)))
+                                TOPIC_ID, TOPIC_NAME, -1, -1, assignments, allSettings, false)))
                 .isInstanceOf(ControllerReply.TopicCreated.class);
         waitUntil(cluster::isHealthy);
         awaitLeader(1, A);

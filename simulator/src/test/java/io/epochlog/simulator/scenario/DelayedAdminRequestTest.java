@@ -138,12 +138,12 @@ final class DelayedAdminRequestTest {
         ApiMessage deletion = new DeleteTopicsRequestData().setTopicNames(List.of(Scenario.TOPIC_NAME, "newer"));
 
         sendAsKafkaPython(session, deletion);
-        assertThat(scenario.getImage().getTopics()).hasSize(2);
+        assertThat(scenario.getImage().listVisibleTopics()).hasSize(2);
         assertThat(connection.responseCount).isEqualTo(1);
         assertThat(connection.closed).isFalse();
 
         sendAsKafkaPython(session, deletion);
-        assertThat(scenario.getImage().getTopics()).isEmpty();
+        assertThat(scenario.getImage().listVisibleTopics()).isEmpty();
     }
 
     @Test
@@ -360,7 +360,7 @@ final class DelayedAdminRequestTest {
 
         sendAsKafkaPython(session, request);
 
-        assertThat(scenario.getImage().getTopics()).hasSize(6);
+        assertThat(scenario.getImage().listVisibleTopics()).hasSize(6);
     }
 
     @Test

@@ -316,7 +316,7 @@ final class PrunedEpochScenarioTest {
         }
         scenario.runForMs(1_000);
         scenario.getNode(C).kill();
-        scenario.callController(A, new ControllerRequest.DeleteTopic(topicIds.getFirst()));
+        scenario.callController(A, new ControllerRequest.DeleteTopic(topicIds.getFirst(), true));
         scenario.runForMs(250_000);
         assertThat(scenario.getImage().toRecords()).noneMatch(MetadataRecord.RemoveTopic.class::isInstance);
 
@@ -473,7 +473,7 @@ final class PrunedEpochScenarioTest {
 
         scenario.partitionNode(C, scenario.cluster.listNodeIds());
         scenario.runForMs(10_000);
-        scenario.callController(A, new ControllerRequest.DeleteTopic(topicId));
+        scenario.callController(A, new ControllerRequest.DeleteTopic(topicId, true));
         scenario.runForMs(10_000);
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.runForMs(10_000);

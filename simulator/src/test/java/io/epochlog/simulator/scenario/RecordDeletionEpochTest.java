@@ -22,7 +22,7 @@ final class RecordDeletionEpochTest {
     void deletionHoldsWhenTheDeposedLeaderIsElectedAgain() {
         deleteRecordsInSecondUncommittedEpoch();
         committed.recordDeletion(4, scenario.getState().epoch());
-        committed.checkDeletion(B, scenario.getLog(B));
+        committed.checkDeletion(B, scenario.getLog(B), scenario.getLog(B).getLogStartOffset());
 
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.getNode(C).kill();
@@ -47,7 +47,8 @@ final class RecordDeletionEpochTest {
         deleteRecordsInSecondUncommittedEpoch();
         committed.recordDeletion(4, scenario.getLog(B).getEndPosition().epoch());
 
-        assertThatThrownBy(() -> committed.checkDeletion(B, scenario.getLog(B)))
+        assertThatThrownBy(() -> committed.checkDeletion(
+                        B, scenario.getLog(B), scenario.getLog(B).getLogStartOffset()))
                 .hasMessageContaining("below deletedOffset=4");
     }
 

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -72,8 +74,13 @@ abstract class RetentionTestBase {
     }
 
     void setTopicSetting(int brokerId, String key, long value) {
-        ControllerRequest request = new ControllerRequest.AlterTopicSettings(
-                Scenario.TOPIC_ID, Map.of(key, String.valueOf(value)), List.of(), false);
+        Map<String, String> settings = new HashMap<>(Map.of(key, String.valueOf(value)));
+        if (scenario.getImage().getFeatureVersion() >= FeatureVersion.V4) {
+            // These tests observe the logs, which would keep the records that a lowered limit expires.
+            settings.put("undelete.retention.ms", "0");
+        }
+        ControllerRequest request =
+                new ControllerRequest.AlterTopicSettings(Scenario.TOPIC_ID, settings, List.of(), false);
         assertThat(scenario.callController(brokerId, request)).isInstanceOf(ControllerReply.Success.class);
     }
 

@@ -156,6 +156,27 @@ final class TieredStorageTest {
         tiered.assertRecordsAreReadable(0);
     }
 
+    /** R17. */
+    @Test
+    void hiddenRecordsAndTopicsStayInBucket() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        tiered.alterSettings(Map.of("undelete.retention.ms", "86400000"));
+        tiered.produceBatches(30);
+        tiered.awaitDrops(A, B, C);
+        tiered.scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 200);
+        tiered.connectLeader().deleteRecords(200);
+        assertThat(tiered.connectLeader().fetchRecords(0, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        assertThat(tiered.connectLeader().listOffset(0)).isEqualTo("offset=200");
+        tiered.scenario.callController(A, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID));
+        tiered.scenario.runForMs(60_000);
+
+        tiered.scenario.callController(
+                A, new ControllerRequest.UndeleteTopic(Scenario.TOPIC_ID, Scenario.TOPIC_NAME, new UUID(9, 9)));
+        tiered.scenario.callController(A, new ControllerRequest.UndeleteRecords(Map.of(Scenario.PARTITION_ID, 200L)));
+
+        tiered.assertRecordsAreReadable(0);
+    }
+
     @Test
     void finalDeletionOfTopicEmptiesBucket() {
         TieredScenario tiered = new TieredScenario(DROPS);

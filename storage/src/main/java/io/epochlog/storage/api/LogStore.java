@@ -85,6 +85,9 @@ public interface LogStore {
     /** Returns whether the disk is nearly full, so that callers must not append records. */
     boolean isDiskFull();
 
+    /** Returns whether the disk is full, or soon will be. While it is, calls renew the measurement. */
+    boolean isSpaceLow();
+
     /** Returns the free space after the last write. */
     long getUsableDiskBytes();
 

@@ -171,13 +171,19 @@ public interface PartitionLog {
     void readStored(long offset, long endOffset, int maxBytes, ReadPriority priority, Consumer<ReadResult> callback);
 
     /**
-     * Finds the first record from the log start to the high watermark whose timestamp is at least {@code timestampMs},
+     * Finds the first record from the log start and {@code minOffset} to the high watermark whose timestamp is at least {@code timestampMs},
      * or with {@link TimestampLookup#MAX_TIMESTAMP} the first with the largest timestamp.
      *
      * @param maxValidTimestampMs a search for a time up to this skips records with a higher timestamp, since one such
      *     record would otherwise be the answer for every later time
      */
-    void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback);
+    void findOffsetByTimestamp(
+            long timestampMs, long maxValidTimestampMs, long minOffset, Consumer<TimestampLookup> callback);
+
+    /** Searches the whole log. */
+    default void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback) {
+        findOffsetByTimestamp(timestampMs, maxValidTimestampMs, 0, callback);
+    }
 
     /** Captures the state as of the log start (R11). The result is null if a concurrent change interfered, or while many expired segments await their drop. */
     void createSnapshot(Consumer<@Nullable LogSnapshot> callback);

@@ -63,6 +63,15 @@ public final class DiskSpaceMonitor {
         return usableBytes < reserveBytes || freeInodeCount < computeInodeReserve(state.getLogCount());
     }
 
+    /** Returns whether less than twice the reserve is free. An idle store must then notice that space was freed, so this starts checks. */
+    public boolean isSpaceLow() {
+        boolean low = usableBytes / 2 < reserveBytes || freeInodeCount / 2 < computeInodeReserve(state.getLogCount());
+        if (low && getCheckDelayMs() > 0) {
+            requestCheck();
+        }
+        return low;
+    }
+
     public boolean isReserveExhausted() {
         return (isDiskFull() && getSpareBytes() < reserveBytes / EXHAUSTED_RESERVE_DIVISOR) || inodesExhausted;
     }

@@ -46,13 +46,13 @@ public final class TimestampSearch {
     private long skippedBytes;
     private TimestampLookup lastSkipped = new TimestampLookup.NotFound();
 
-    public TimestampSearch(LogState log, CacheView view, long timestampMs, long maxValidTimestampMs) {
+    public TimestampSearch(LogState log, CacheView view, long timestampMs, long maxValidTimestampMs, long minOffset) {
         this.maxValidTimestampMs =
                 timestampMs >= 0 && timestampMs <= maxValidTimestampMs ? maxValidTimestampMs : Long.MAX_VALUE;
         this.timestampMs = timestampMs;
         partitionId = log.getPartitionId();
         storedLog = log.getStoredLog();
-        startOffset = log.getLogStartOffset();
+        startOffset = Math.max(log.getLogStartOffset(), minOffset);
         endOffset = log.getHighWatermark();
         compactionPoint = log.getCompaction().point();
         CachedBatches batches = log.getCachedBatches();

@@ -100,7 +100,8 @@ final class BackgroundReads {
                 () -> read.completeRead(ReadResult.Failure.TRANSIENT));
     }
 
-    void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback) {
+    void findOffsetByTimestamp(
+            long timestampMs, long maxValidTimestampMs, long minOffset, Consumer<TimestampLookup> callback) {
         TimestampLookup interrupted = new TimestampLookup.Interrupted();
         if (log.isDeleted() || PendingRead.isDiskStalled(context)) {
             context.loop().execute(() -> callback.accept(interrupted));
@@ -108,7 +109,7 @@ final class BackgroundReads {
         }
         PendingRead<TimestampLookup> read = new PendingRead<>(context, interrupted, callback);
         TimestampSearch search =
-                new TimestampSearch(log, journal.getCache().getView(), timestampMs, maxValidTimestampMs);
+                new TimestampSearch(log, journal.getCache().getView(), timestampMs, maxValidTimestampMs, minOffset);
         readFiles(
                 reader -> {
                     try {

@@ -319,8 +319,9 @@ public final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
-    public void findOffsetByTimestamp(long timestampMs, long maxValidTimestampMs, Consumer<TimestampLookup> callback) {
-        reads.findOffsetByTimestamp(timestampMs, maxValidTimestampMs, callback);
+    public void findOffsetByTimestamp(
+            long timestampMs, long maxValidTimestampMs, long minOffset, Consumer<TimestampLookup> callback) {
+        reads.findOffsetByTimestamp(timestampMs, maxValidTimestampMs, minOffset, callback);
     }
 
     @Override

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Tag;
@@ -47,9 +46,7 @@ class ExtentFaultTest {
             }
         }
         LocalCluster cluster = CLUSTER.getCluster();
-        try (Admin admin = clients.createAdmin()) {
-            admin.deleteTopics(List.of("deleted")).all().get();
-        }
+        CLUSTER.runCommandInJvm("topic", "delete", "deleted", "--purge").assertSuccess();
         // The first checkpoint covers 64 MiB of the 100 MB, and does not adopt the last WAL file of 16 MiB.
         long minHoleBytes = (long) RECORD_COUNT * VALUE_BYTES / 3;
         Path logs = cluster.getDirectory().getDataDirectory(0).resolve("logs");

@@ -60,6 +60,7 @@ class PrunedEpochTest {
                     .all()
                     .get();
         }
+        fixture.runCommandInJvm("topic", "purge-records", PARTITION.topic()).assertSuccess();
         // A history is pruned in the first epoch after a checkpoint has deleted the segment.
         ClusterControl.waitUntil(
                 "the checkpoint that drops the segment",

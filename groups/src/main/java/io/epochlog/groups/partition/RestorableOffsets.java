@@ -1,0 +1,188 @@
+package io.epochlog.groups.partition;
+
+import io.epochlog.groups.api.DeletedOffset;
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.log.CoordinatorPartitionTables;
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.RecordTable;
+import io.epochlog.groups.offsets.SavedOffsets;
+import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.RetentionTimeSample;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * R17: keeps the offsets of hidden topics, and those that a request has deleted. The former follow the metadata, not its changes,
+ * so a coordinator can miss a deletion or an undeletion, and a recovery can undo either. Confined to the group thread.
+ */
+public final class RestorableOffsets {
+    private final CoordinatorPartition coordinatorPartition;
+    private final RecordTable<SavedOffsets.Key, SavedOffsets> hiddenOffsets;
+    private final RecordTable<SavedOffsets.Key, SavedOffsets> deletedOffsets;
+
+    RestorableOffsets(CoordinatorPartition coordinatorPartition, CoordinatorPartitionTables tables) {
+        this.coordinatorPartition = coordinatorPartition;
+        hiddenOffsets = tables.hiddenOffsets();
+        deletedOffsets = tables.deletedOffsets();
+        deletedOffsets.sortValues(Comparator.comparingLong(SavedOffsets::checkpointMs));
+    }
+
+    /** Must precede every commit on the current topics, since one for a successor replaces the offsets under its name. */
+    void reviewTopics() {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        coordinatorPartition
+                .getOffsets()
+                .streamTopics()
+                .filter(stored -> topics.isHiddenOrRenamed(stored.getTopicId()))
+                .toList()
+                .forEach(this::hideOffsets);
+        for (SavedOffsets saved : List.copyOf(hiddenOffsets.getValues())) {
+            Topic topic = topics.findStoredTopic(saved.key().topicId());
+            if (topic != null && !topic.isHidden()) {
+                hiddenOffsets.putValue(saved.key(), null);
+                coordinatorPartition
+                        .getWriter()
+                        .addOffsetChange(new OffsetChange(
+                                saved.key().groupId(),
+                                topic.name(),
+                                TopicCatalog.toKafkaUuid(topic.getClientId()),
+                                saved.listOffsets(),
+                                false));
+            } else if (topics.isTopicPurged(saved.key().topicId())) {
+                // Deletion evidence: the removal of the topic ID.
+                hiddenOffsets.putValue(saved.key(), null);
+            }
+        }
+        coordinatorPartition.getTransactions().getPendingOffsets().renameTopics(topics);
+    }
+
+    /** Applies an offset of a committed transaction, whose topic can have been deleted since it arrived. */
+    void applyPendingCommit(OffsetChange commit) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        if (topics.isHiddenOrRenamed(commit.topicId())) {
+            saveOffsets(hiddenOffsets, createKey(commit.groupId(), commit.topicId()), commit.offsets());
+        } else if (!topics.isTopicDeleted(commit.topicId())) {
+            coordinatorPartition.getWriter().addOffsetChange(commit);
+        }
+    }
+
+    /** Must precede {@code removal}. */
+    void saveRemovedOffsets(OffsetChange removal) {
+        TopicOffsets stored = coordinatorPartition.getOffsets().findTopic(removal.groupId(), removal.topicName());
+        if (stored != null) {
+            List<Integer> indexes = removal.listPartitionIndexes();
+            Map<Integer, CommittedOffset> offsets = stored.findOffsets(indexes);
+            saveDeletedOffsets(
+                    createKey(removal.groupId(), stored.getTopicId()),
+                    indexes.stream()
+                            .filter(offsets::containsKey)
+                            .map(offsets::get)
+                            .toList());
+        }
+    }
+
+    /** The group's offsets no longer return with their topics. */
+    public void handleGroupDeletion(String groupId) {
+        for (SavedOffsets saved : listSavedOffsets(hiddenOffsets, groupId)) {
+            hiddenOffsets.putValue(saved.key(), null);
+            saveDeletedOffsets(saved.key(), saved.listOffsets());
+        }
+        limitMemory();
+    }
+
+    /** Omits the topics that are hidden. */
+    public List<DeletedOffset> listDeletedOffsets(String groupId) {
+        List<DeletedOffset> result = new ArrayList<>();
+        for (SavedOffsets saved : listSavedOffsets(deletedOffsets, groupId)) {
+            Topic topic =
+                    coordinatorPartition.getTopics().findStoredTopic(saved.key().topicId());
+            if (topic != null && !topic.isHidden()) {
+                saved.listOffsets()
+                        .forEach(entry -> result.add(new DeletedOffset(
+                                topic.name(),
+                                entry.partitionIndex(),
+                                entry.offset(),
+                                entry.leaderEpoch(),
+                                entry.metadata())));
+            }
+        }
+        return result;
+    }
+
+    /** Deleted offsets take only the memory that nothing else uses, so they never cause a refusal. The oldest go first. */
+    void limitMemory() {
+        while (deletedOffsets.getHeapBytes() > 0
+                && deletedOffsets.getHeapBytes()
+                        > coordinatorPartition.getOffsetMemory().getUnusedBytes()) {
+            deletedOffsets.putValue(deletedOffsets.getValues().iterator().next().key(), null);
+        }
+    }
+
+    /** Deletion evidence: a request removed these offsets, and {@code undelete.retention.ms} has passed or their topic is purged. */
+    void removeExpiredOffsets() {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        for (SavedOffsets saved : List.copyOf(deletedOffsets.getValues())) {
+            Topic topic = topics.findStoredTopic(saved.key().topicId());
+            long minAgeMs = topics.getRetentionCheckpointMs()
+                    - saved.checkpointMs()
+                    - RetentionTimeSample.CHECKPOINT_INTERVAL_MS;
+            if (saved.checkpointMs() == 0 && topics.getRetentionCheckpointMs() > 0) {
+                saveOffsets(deletedOffsets, saved.key(), List.of());
+            } else if (topic == null
+                    ? topics.isTopicPurged(saved.key().topicId())
+                    : minAgeMs >= topic.config().getUndeleteRetentionMs()) {
+                deletedOffsets.putValue(saved.key(), null);
+            }
+        }
+    }
+
+    private void hideOffsets(TopicOffsets stored) {
+        List<CommittedOffset> offsets = stored.listOffsets();
+        saveOffsets(hiddenOffsets, createKey(stored.getGroupId(), stored.getTopicId()), offsets);
+        coordinatorPartition
+                .getWriter()
+                .addOffsetChange(OffsetChange.createRemoval(
+                        stored.getGroupId(),
+                        stored.getTopicName(),
+                        offsets.stream().map(CommittedOffset::partitionIndex).toList()));
+    }
+
+    private void saveDeletedOffsets(SavedOffsets.Key key, List<CommittedOffset> offsets) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        Topic topic = topics.findStoredTopic(key.topicId());
+        if (!offsets.isEmpty()
+                && topics.getFeatureVersion() >= FeatureVersion.V4
+                && topic != null
+                && topic.config().getUndeleteRetentionMs() > 0) {
+            saveOffsets(deletedOffsets, key, offsets);
+        }
+    }
+
+    /** Keeps the saved offsets of other partitions. */
+    private void saveOffsets(
+            RecordTable<SavedOffsets.Key, SavedOffsets> table, SavedOffsets.Key key, List<CommittedOffset> offsets) {
+        SavedOffsets previous = table.findValue(key);
+        List<CommittedOffset> merged = new ArrayList<>(previous == null ? List.of() : previous.listOffsets());
+        merged.addAll(offsets);
+        table.putValue(
+                key,
+                SavedOffsets.createFrom(key, coordinatorPartition.getTopics().getRetentionCheckpointMs(), merged));
+    }
+
+    private SavedOffsets.Key createKey(String groupId, Uuid clientTopicId) {
+        return new SavedOffsets.Key(groupId, coordinatorPartition.getTopics().resolveId(clientTopicId));
+    }
+
+    private static List<SavedOffsets> listSavedOffsets(
+            RecordTable<SavedOffsets.Key, SavedOffsets> table, String groupId) {
+        return table.getValues().stream()
+                .filter(saved -> saved.key().groupId().equals(groupId))
+                .toList();
+    }
+}

@@ -1,0 +1,45 @@
+# Undelete
+
+**Problem.** A mistaken `topic delete` was final, and the only way back was a restore of the whole cluster. A request that a proxy delays can
+also delete records or group offsets that its client never meant, and no broker can tell it from a fresh one.
+
+## Where the data stays
+
+| Option | Result |
+|---|---|
+| Brokers keep the files of a deleted topic, outside replication | Not built. Nothing would repair or move them, a decommissioning would lose them, and an undeletion would need an election among logs without an ISR |
+| Copy deleted records to `quarantine/`, and append them again | Not built. A lowered retention limit would copy terabytes on a filling disk, and the records would return at other offsets |
+| The topic stays in the metadata without a name; deleted records stay below a visible log start | Chosen. Elections, repair, reassignment and recovery need no change. Cost: hidden topics take heap, count towards the limits, and are copied by a rebuild |
+
+## Rules, and what the model and tests showed
+
+`experiments/undelete` was written before the code. The design passes 300,000 schedules. Violations of the weakened variants:
+
+| Variant | Violations | Consequence in the product |
+|---|---|---|
+| No fencing | 33,088 | Hiding ends each epoch, so the existing proof (one informed ISR member) holds unchanged |
+| A report of the log end has no image index | 252 | A topic ID can now be deleted twice, so a delayed report could lower the successor's first offset |
+| The old name after a successor | 2,618 | Refused |
+| A new name that was used | 2,667 | Refused. Where names were retired or never recorded, the new one must contain the topic's ID |
+| The same ID under a new name | 416 | A producer with cached metadata wrote to the restored topic instead of the successor. Clients get an alias ID; storage keeps the first |
+| Offsets stay under the name | 1,657 | The successor's first commit replaced them. They move to a table keyed by topic ID |
+| Pending offsets are dropped | 6,292 | A transaction that ends while the topic is hidden updates that table |
+| The timer survives an undeletion | 37,846 | Each deletion has its own time |
+
+The simulator detects five mutations of these rules.
+
+**Wrong guesses.**
+
+- Reports of the log end were handled only for absent partitions, so every successor of a hidden topic started at 10^12. No seed noticed, since that is safe; a scenario test did.
+- Refusing all requests for a hidden topic also refused its reassignment, which would have blocked decommissioning.
+- `group protect` and `quarantine restore` read the replicas' log starts, which are no longer what clients see.
+- Purging one topic every 2 s, doubling, would purge up to seven before the first freed space, because the checkpoint followed 5 s later. A store that is low on space now checkpoints
+  at once after deleting a log. Records still wait for that checkpoint, so their rounds are 8 s apart.
+
+## Trade-offs
+
+- **At the limits of topics and partitions,** a creation is refused instead of purging hidden topics: a script in a loop would otherwise end the protection.
+- **Low space** is twice the reserve. At 50 MB/s per broker the default gives 20 s, or six rounds with 63 topics. A faster fill refuses writes until a round frees enough (not measured).
+  The controller knows no sizes, so small old topics go before a large new one.
+- **Compaction** that is turned on by mistake is not reversible: it rewrites segments in place of a log start.
+- **Deleted group offsets** are restored by an ordinary commit, so the checks of members, protections and ACLs apply without new code.

@@ -1,0 +1,19 @@
+package io.epochlog.metadata.control;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * R17: a deleted topic that can be undeleted.
+ *
+ * @param needsNewName whether its name has had a successor
+ * @param brokerIds the brokers that hold a replica of it
+ */
+public record HiddenTopic(
+        UUID topicId,
+        String name,
+        int partitionCount,
+        long ageMs,
+        long remainingMs,
+        boolean needsNewName,
+        List<Integer> brokerIds) {}
