@@ -7,8 +7,6 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,11 +44,12 @@ final class TopicCache {
         if (entry == null) {
             return null;
         }
-        PartitionLeader leader = entry.leadersByIndex().get(partitionIndex);
+        boolean cached = partitionIndex >= 0 && partitionIndex < entry.leaders().length;
+        PartitionLeader leader = cached ? entry.leaders()[partitionIndex] : null;
         if (leader == null || !leader.isServing()) {
             leader = context.leaders().findServingLeader(entry.topic(), partitionIndex, LeaderResolver.NO_EPOCH);
-            if (leader != null) {
-                entry.leadersByIndex().put(partitionIndex, leader);
+            if (cached) {
+                entry.leaders()[partitionIndex] = leader;
             }
         }
         return leader;
@@ -81,8 +80,14 @@ final class TopicCache {
 
     private @Nullable Entry loadEntry(int slot, TopicKey key) {
         Topic topic = key.findTopic(context.getImage());
-        entries[slot] =
-                topic == null ? null : new Entry(slot, key, topic, findRoutes(topic), new Int2ObjectOpenHashMap<>());
+        entries[slot] = topic == null
+                ? null
+                : new Entry(
+                        slot,
+                        key,
+                        topic,
+                        findRoutes(topic),
+                        new PartitionLeader[topic.partitions().size()]);
         return entries[slot];
     }
 
@@ -97,10 +102,11 @@ final class TopicCache {
     }
 
     /** Other shards read the first three components. {@code routes} is null on a broker with one shard. */
+    @SuppressWarnings("ArrayRecordComponent") // A map would cost each batch two more cache misses.
     record Entry(
             int slot,
             TopicKey key,
             Topic topic,
             @Nullable BatchRoutes routes,
-            Int2ObjectMap<PartitionLeader> leadersByIndex) {}
+            @Nullable PartitionLeader[] leaders) {}
 }

@@ -32,6 +32,10 @@ final class InSyncSet {
     private final long electionMs;
     private long cutLinkDeadlineMs = Long.MAX_VALUE;
     private PartitionState state;
+
+    /** The size of the ISR in {@code state}, which would cost each commit two cache misses. */
+    private int recordedCount;
+
     private boolean handOverExpected;
     private boolean removalDeferred;
     private boolean leaderOverloaded;
@@ -44,6 +48,7 @@ final class InSyncSet {
         this.context = context;
         this.log = log;
         this.state = state;
+        recordedCount = state.isr().size();
         epoch = state.epoch();
         electionMs = context.clock().getActiveMs();
     }
@@ -54,6 +59,7 @@ final class InSyncSet {
             context.metrics().isrExpansions.add(state.isr().containsAll(newState.isr()) ? 0 : 1);
         }
         state = newState;
+        recordedCount = state.isr().size();
         if (proposalVersion != NO_PROPOSAL && state.version() > proposalVersion) {
             proposalVersion = NO_PROPOSAL;
             context.proposals().withdrawProposal(log.getPartitionId());
@@ -132,7 +138,7 @@ final class InSyncSet {
     }
 
     int getRecordedCount() {
-        return state.isr().size();
+        return recordedCount;
     }
 
     boolean isHandOverExpected() {

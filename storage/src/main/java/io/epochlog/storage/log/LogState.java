@@ -36,6 +36,10 @@ public final class LogState {
     private final ClockJumpTracker clockJumps = new ClockJumpTracker();
     private final EpochHistory history = new EpochHistory();
     private StoredLog storedLog;
+
+    /** A copy of {@link StoredLog#hasLostProducers}, which would cost each append three dependent cache misses. */
+    private boolean producersLost;
+
     private final CachedBatches batches;
     private long logStartOffset;
     private long highWatermark;
@@ -69,7 +73,7 @@ public final class LogState {
     LogState(LogImage image) {
         partitionId = image.partitionId();
         history.replaceEntries(image.history());
-        storedLog = image.storedLog();
+        setStoredLog(image.storedLog());
         batches = new CachedBatches(storedLog.getEnd());
         logStartOffset = image.logStartOffset();
         highWatermark = image.highWatermark();
@@ -175,6 +179,15 @@ public final class LogState {
         return generation;
     }
 
+    boolean hasLostProducers() {
+        return producersLost;
+    }
+
+    private void setStoredLog(StoredLog newStoredLog) {
+        storedLog = newStoredLog;
+        producersLost = newStoredLog.hasLostProducers();
+    }
+
     public boolean hasStoredSegments() {
         return !isDeleted() && !getStoredLog().segments().isEmpty();
     }
@@ -227,7 +240,7 @@ public final class LogState {
             return;
         }
         RetentionMark end = findBoundary(position.offset());
-        storedLog = storedLog.truncateTo(end);
+        setStoredLog(storedLog.truncateTo(end));
         batches.truncateTo(end);
         if (transactions != null) {
             transactions.truncateTo(end.offset());
@@ -241,7 +254,7 @@ public final class LogState {
 
     void installSnapshot(LogSnapshot snapshot) {
         history.replaceEntries(snapshot.history());
-        storedLog = StoredLog.createFrom(snapshot);
+        setStoredLog(StoredLog.createFrom(snapshot));
         batches.resetTo(storedLog.getEnd());
         logStartOffset = snapshot.offset();
         highWatermark = snapshot.offset();
@@ -318,7 +331,7 @@ public final class LogState {
 
     /** Captures the log for a checkpoint. The image does not include the batches that are only cached. */
     public LogImage beginCheckpoint() {
-        storedLog = applyProducerMerges();
+        setStoredLog(applyProducerMerges());
         if (preparedDrop != null) {
             for (Map.Entry<List<ProducerRun>, ProducerRun> merge : producerMerges.entrySet()) {
                 preparedDrop = preparedDrop.replaceProducerRuns(merge.getKey(), merge.getValue());
@@ -407,7 +420,7 @@ public final class LogState {
         }
 
         StoredLog result = image.storedLog();
-        storedLog = lowestTruncation == null ? result : result.truncateTo(lowestTruncation);
+        setStoredLog(lowestTruncation == null ? result : result.truncateTo(lowestTruncation));
         return lowestTruncation == null;
     }
 

@@ -55,7 +55,9 @@ public final class ProducerTracker {
 
     public SequenceCheck checkSequence(long producerId, short epoch, int firstSequence, int recordCount) {
         SequenceCheck result = checkAgainstEntry(producerId, epoch, firstSequence, recordCount);
-        return result instanceof SequenceCheck.Next && log.getStoredLog().findProducerLoss(context.loop()) != null
+        return result instanceof SequenceCheck.Next
+                        && log.hasLostProducers()
+                        && log.getStoredLog().findProducerLoss(context.loop()) != null
                 ? new SequenceCheck.Next(true)
                 : result;
     }

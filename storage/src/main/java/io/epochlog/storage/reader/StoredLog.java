@@ -84,12 +84,15 @@ public record StoredLog(
         return timestamps == null || maxTimestampMs == Long.MAX_VALUE ? null : timestamps.addTimestamp(maxTimestampMs);
     }
 
+    public boolean hasLostProducers() {
+        DroppedTimestamps timestamps = startProducers.droppedTimestamps();
+        return timestamps != null && timestamps.lostProducersExpiryMs() > 0;
+    }
+
     /** Returns the bounds if lost producer entries can still have retries. */
     public @Nullable DroppedTimestamps findProducerLoss(EventLoop loop) {
         DroppedTimestamps timestamps = startProducers.droppedTimestamps();
-        return timestamps != null
-                        && timestamps.lostProducersExpiryMs() > 0
-                        && loop.getWallClockMs() < timestamps.lostProducersExpiryMs()
+        return timestamps != null && hasLostProducers() && loop.getWallClockMs() < timestamps.lostProducersExpiryMs()
                 ? timestamps
                 : null;
     }
