@@ -65,6 +65,10 @@ depth-first, and its misses hardly overlapped. Each role now lists its objects i
 We had expected 4 µs. A prefetched object still costs 20 to 50 ns, and a slot of the batch index about 90, probably for its TLB miss. A smaller
 working set for commits was added later and not measured alone.
 
+A later profile with `-XX:+DebugNonSafepoints` listed the misses that no prefetch covers, as shares of the state thread's 16 µs in user space: the map of a topic's
+leaders 1.9%, the check for lost producers 1.0%, and the ISR's size 0.5%. An array and two copied fields made that 1.1% in the next profile, an estimated 0.4 µs,
+which whole runs cannot resolve. The largest single miss, 3 to 4%, is the next slot of `CachedBatches`. One object per partition was not built, so no prefetch was removed.
+
 ## The commit cycle
 
 A batch waited for the leader's tick, and then for the follower's. `CommitCycle` sends at multiples of the wall clock and writes 3 ms later, so that

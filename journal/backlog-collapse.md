@@ -16,7 +16,7 @@ experiments/backlog-collapse/measure-backlog.py . 6 11 9 rate_per_broker=450000 
   partitions_per_broker=16 producers_per_broker=4 producer.buffer.memory=268435456
 ```
 
-## 1. Producers run out of batch buffers (not fixed)
+## 1. Producers run out of batch buffers (paced since)
 
 The workload sets `batch.size` to 512 KiB and leaves `buffer.memory` at 32 MiB, so a producer has 64 buffers. Once none is free, the Java
 client's rules, which the light client follows, send every open batch at once. With 48 partitions the next records then take a buffer
@@ -29,8 +29,35 @@ each, and the state persists: 12 producers had about 1,050 records outstanding i
 | 256 MiB, another machine | 1,350,000 | 629,000 to 658,000 | 2,900,000 |
 
 That also explains why Kafka's runs of this shape had never finished. Delaying acknowledgements cannot help, because the number of outstanding
-records is fixed. Not tried: a `throttle_time_ms` for pipelining producers of a busy broker, which would let all their buffers return.
-It would affect the main job's producers too, and the light client ignores that field.
+records is fixed.
+
+The light client was stricter than the Java client then: it blocked without a free buffer also for a record that fitted an open batch. It now follows the Java client, and still collapses.
+
+### Pacing
+
+A `throttle_time_ms` stops the client's sender, so that all buffers return and the application fills them. `ProducerPacer` uses that.
+Local runs have three one-core brokers and one core for the clients, on a machine with a load average of 40 to 80. Each is a single run.
+
+| Version | Case | Served, thousands per second | Records per batch | CPU |
+|---|---|---|---|---|
+| No pacing | Local, 3 light producers, 150,000 offered | 51 to 68 | 1.8 | 28 |
+| 1: cycle of 32 ms, gain of 1.5, backoff times 8 | The same | 59, then 153 | 25 | 16 |
+| 2: cycle by latency, gain of 1.25 or a saturated CPU, backoff times 4 | Local, 120,000 offered | all | 12 | 16 |
+| No pacing | `backlog-wide`, light, 630,000 offered for 20 s | 205 to 243, and 190 to 215 of 210 afterwards | | |
+| 2 | The same, at the same time on the machine's other half | 398 to 500 | | 11.6 |
+| No pacing | `backlog-wide`, stock | 328 to 381 | | |
+| 2 | The same, at the same time | 366 to 420 | | 12.3 |
+| 2 with longer windows only | Local, 6 light producers, 210,000 offered | 35 to 124 | 28 | 18 |
+| 3: windows by latency, renewal, no weight in flood control | Local, 6 light producers, 150,000 offered | 148 to 168 | 203 | 9.3 |
+
+- **Version 1 cascaded.** A probe of one broker gains little while another broker's connection still sends tiny batches. So one failed probe made the others fail, and all backed off for a minute.
+- **The lag of single producers is explained.** An exhausted producer has a fixed number of records outstanding, so its rate is inversely proportional to the commit latency, which
+  the producers with large batches raise. One had 1.8 MB/s beside others' 20 to 28. With version 2 such records still lagged by 24 s: at that latency it sends
+  too few requests for a window of 128 ms. Its small requests also counted as a light producer's, so flood control paused the healthy ones.
+- **Stock producers collapse less than light ones,** probably because their sender thread is slower to take a new batch. With two cores for the clients they did not collapse at 75,000.
+- Rejected on paper: pacing only on a busy broker, because three producers collapsed at 38% utilization of the state thread; and pacing without a probe,
+  because a producer with `linger.ms=0` sends the same requests. The price of the probe is that such a producer is paused for 128 ms in its first 0.2, 0.6, 2, 6 and 22 s, and then once a minute. Its p99 was not measured.
+- A producer with fewer than three partitions per broker is not recognized.
 
 ## 2. Checkpoints ended in the middle of a WAL file (fixed)
 
