@@ -40,8 +40,25 @@ final class PartitionObjects {
     }
 
     CompletableFuture<ByteBuffer> readRange(ObjectRange range) {
-        return context.callStore(store -> store.readRange(prefix + range.name(), range.position(), range.length()))
-                .thenApply(bytes -> checkContent(range, bytes));
+        return readAdjacentRanges(List.of(range)).thenApply(List::getFirst);
+    }
+
+    /** Reads consecutive ranges of one object in one request. */
+    CompletableFuture<List<ByteBuffer>> readAdjacentRanges(List<ObjectRange> ranges) {
+        ObjectRange first = ranges.getFirst();
+        int length = ranges.stream().mapToInt(ObjectRange::length).sum();
+        return context.callStore(store -> store.readRange(prefix + first.name(), first.position(), length))
+                .thenApply(bytes -> {
+                    TieringException.checkCondition(
+                            bytes.remaining() == length, "key=" + prefix + first.name() + " is too short");
+                    return ranges.stream()
+                            .map(range -> checkContent(
+                                    range,
+                                    bytes.slice(
+                                            bytes.position() + (int) (range.position() - first.position()),
+                                            range.length())))
+                            .toList();
+                });
     }
 
     /** Returns whether the object exists, and ends with {@code range}. */
@@ -114,6 +131,6 @@ final class PartitionObjects {
             throw new TieringException(
                     "key=" + prefix + range.name() + " fails its checksum at position=" + range.position());
         }
-        return bytes.slice();
+        return bytes;
     }
 }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /**
  * S4: before a commit, a follower reads the new objects from the bucket and compares them with its own log. A PUT's checksum would miss earlier
@@ -39,7 +40,8 @@ final class Verifier {
             new Reply(Status.FAILED, "it did not answer"));
     private static final long MAX_REPLY_DELAY_MS = 400;
     private static final long RESULT_LIFETIME_MS = 10_000;
-    private static final int MAX_VERIFICATION_COUNT = 8;
+    private static final int MAX_VERIFICATION_COUNT = 2;
+    private static final int BLOCKS_PER_READ = 8;
 
     private final TieringContext context;
     private final LogStore store;
@@ -141,9 +143,18 @@ final class Verifier {
             VerificationRequest request, PartitionObjects objects, IndexEntry entry) {
         return objects.readRange(entry.range())
                 .thenCompose(page -> Futures.runInOrder(
-                        IndexPage.FORMAT.decodeValue(page).entries(),
-                        block -> objects.readRange(block.range())
-                                .thenCompose(batches -> compareBlock(getJoinedLog(request), block, batches))));
+                        IndexPage.FORMAT.decodeValue(page).entries().stream()
+                                .gather(Gatherers.windowFixed(BLOCKS_PER_READ))
+                                .toList(),
+                        blocks -> verifyBlocks(request, objects, blocks)));
+    }
+
+    private CompletableFuture<Void> verifyBlocks(
+            VerificationRequest request, PartitionObjects objects, List<IndexEntry> blocks) {
+        return objects.readAdjacentRanges(blocks.stream().map(IndexEntry::range).toList())
+                .thenCompose(contents -> Futures.runInOrder(
+                        blocks,
+                        block -> compareBlock(getJoinedLog(request), block, contents.get(blocks.indexOf(block)))));
     }
 
     /** The batches below this replica's log start have expired, and only their checksum is verified. */
