@@ -137,15 +137,10 @@ public final class KafkaListener {
             tls.addHandler(channel, clientLoop.getLoop());
         }
         SessionLink link = new SessionLink(
-                clientLoop,
-                channel,
-                listener,
-                address.getAddress(),
-                this::findClientLoop,
-                closedLink -> stateLoop.execute(() -> {
+                clientLoop, channel, listener, address.getAddress(), this::findClientLoop, closedLink -> {
                     removeLink(closedLink);
                     onClose.run();
-                }));
+                });
         link.openSession(sessionFactory);
         if (!link.getSession().isAuthenticated()) {
             unauthenticatedLinks.add(link);

@@ -28,6 +28,10 @@ final class SessionLink implements ClientConnection {
     private final InetAddress clientAddress;
     private final Function<EventLoop, ClientLoop> shardFinder;
     private final Runnable closeHandler;
+
+    /** The loop that accepted the connection and runs {@code closeHandler}, or null before the first move from it. */
+    private final @Nullable EventLoop acceptingLoop;
+
     private final ClientSocket socket;
 
     private volatile @Nullable String certificateSubject;
@@ -47,6 +51,7 @@ final class SessionLink implements ClientConnection {
         this.listener = listener;
         this.clientAddress = clientAddress;
         this.shardFinder = shardFinder;
+        acceptingLoop = null;
         this.closeHandler = () -> closeHandler.accept(this);
         socket = new ClientSocket(clientLoop, channel, this);
     }
@@ -57,6 +62,7 @@ final class SessionLink implements ClientConnection {
         clientAddress = previous.clientAddress;
         shardFinder = previous.shardFinder;
         closeHandler = previous.closeHandler;
+        acceptingLoop = Objects.requireNonNullElse(previous.acceptingLoop, previous.clientLoop.getLoop());
         certificateSubject = previous.certificateSubject;
         socket = new ClientSocket(clientLoop, previous.socket, this);
     }
@@ -168,7 +174,11 @@ final class SessionLink implements ClientConnection {
     void handleClose() {
         if (!moved) {
             closing = true;
-            closeHandler.run();
+            if (acceptingLoop == null) {
+                closeHandler.run();
+            } else {
+                acceptingLoop.execute(closeHandler);
+            }
             getSession().handleClose();
         }
     }
