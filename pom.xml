@@ -9,10 +9,10 @@
 
   <modules>
     <module>runtime</module>
+    <module>metadata</module>
     <module>testkit</module>
     <module>leak-check</module>
     <module>wire-client</module>
-    <module>metadata</module>
     <module>raft</module>
     <module>storage</module>
     <module>replication</module>

@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
-      <artifactId>epochlog-runtime</artifactId>
+      <artifactId>epochlog-metadata</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

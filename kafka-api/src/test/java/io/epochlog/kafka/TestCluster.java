@@ -15,6 +15,7 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.StorageListener;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.Simulation;
+import io.epochlog.testkit.controller.ScriptedChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 /** Three brokers with the production storage, replication and Kafka API on simulated disks and links. */
 public final class TestCluster {
     public final Simulation simulation = new Simulation(1);
-    public final ScriptedController controller = new ScriptedController(simulation);
+    public final ApiController controller = new ApiController(simulation);
     /** Group requests, which the test answers. */
     public final List<Consumer<ApiMessage>> groupCallbacks = new ArrayList<>();
 
@@ -38,11 +39,7 @@ public final class TestCluster {
     private final Map<Integer, Broker> brokers = new TreeMap<>();
 
     public record Broker(
-            NodeRuntime runtime,
-            ScriptedController.Channel channel,
-            LogStore store,
-            ReplicaManager replicas,
-            KafkaApi api) {}
+            NodeRuntime runtime, ScriptedChannel channel, LogStore store, ReplicaManager replicas, KafkaApi api) {}
 
     public TestCluster() {
         this(KafkaApiSettings.DEFAULTS);
@@ -135,7 +132,7 @@ public final class TestCluster {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        ScriptedController.Channel channel = controller.registerBroker(runtime);
+        ScriptedChannel channel = controller.registerBroker(runtime);
         ReplicaManager replicas =
                 new ReplicaManager(runtime, ReplicationSettings.DEFAULTS, channel, store, new SharedReplication());
         store.setListener(new StorageListener() {
@@ -162,7 +159,7 @@ public final class TestCluster {
                 });
         brokers.put(runtime.nodeId(), new Broker(runtime, channel, store, replicas, api));
         store.beginIncarnation(
-                controller.image.getClusterId(),
+                controller.getImage().getClusterId(),
                 1,
                 store.getDiskReport(),
                 () -> runtime.loop().scheduleMs(5, () -> replicas.beginIncarnation(channel.getIdentity())));

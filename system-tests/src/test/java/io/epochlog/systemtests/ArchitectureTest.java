@@ -26,8 +26,7 @@ class ArchitectureTest {
     /** Lowest first. A package may depend only on those before it. */
     private static final List<String> PACKAGE_ORDER = List.of(
             "runtime",
-            "testkit",
-            "metadata",
+            "metadata", "testkit",
             "raft",
             "storage",
             "replication",

@@ -2,8 +2,8 @@ package io.epochlog.kafka.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.ApiController;
 import io.epochlog.kafka.Requests;
-import io.epochlog.kafka.ScriptedController;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.kafka.common.KafkaIds;
@@ -120,13 +120,13 @@ class AdminApiTest {
 
     @Test
     void reportsUnknownTopicOnlyFromCurrentImage() {
-        cluster.getBroker(2).channel().updateDelayMs = 5_000;
+        cluster.getBroker(2).channel().setUpdateDelayMs(5_000);
         assertThat(createTopic(client, createTopicSpec("new"), 7).errorCode()).isZero();
         TestClient otherClient = cluster.connectClient(2);
         assertThat(fetchTopicMetadata(otherClient, "new").partitions()).hasSize(1);
         assertThat(fetchTopicMetadata(otherClient, "absent").errorCode())
                 .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-        assertThat(cluster.controller.image.findTopic("absent")).isNull();
+        assertThat(cluster.controller.getImage().findTopic("absent")).isNull();
         assertThat(fetchTopicMetadata(otherClient, "a/b").errorCode()).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION.code());
         cluster.getBroker(2).channel().disconnect();
         assertThat(fetchTopicMetadata(otherClient, "absent").errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
@@ -150,7 +150,7 @@ class AdminApiTest {
         client.close();
         cluster.simulation.runForMs(1_000);
 
-        assertThat(cluster.controller.image.findTopic("events")).isNotNull();
+        assertThat(cluster.controller.getImage().findTopic("events")).isNotNull();
     }
 
     @Test
@@ -168,7 +168,8 @@ class AdminApiTest {
                         .next()
                         .errorCode())
                 .isEqualTo(Errors.INVALID_TOPIC_EXCEPTION.code());
-        assertThat(cluster.controller.image.findTopic(Topic.OFFSETS_TOPIC_NAME)).isNotNull();
+        assertThat(cluster.controller.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME))
+                .isNotNull();
     }
 
     @Test
@@ -232,14 +233,14 @@ class AdminApiTest {
                 .containsExactly(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION);
         assertThat(client.callOperator(new OperatorRequest.ForceElection(partitionId, 2)))
                 .isEqualTo(new OperatorResponse.Success());
-        client.callOperator(new OperatorRequest.DeclareLost(ScriptedController.getIdentity(3)));
+        client.callOperator(new OperatorRequest.DeclareLost(ApiController.getIdentity(3)));
         assertThat(cluster.controller.requests)
                 .filteredOn(request -> !(request instanceof ControllerRequest.RefreshMetadata))
                 .containsExactly(
                         new ControllerRequest.ElectPreferredLeader(partitionId),
                         new ControllerRequest.ForceElection(partitionId, -1),
                         new ControllerRequest.ForceElection(partitionId, 2),
-                        new ControllerRequest.DeclareLost(ScriptedController.getIdentity(3)));
+                        new ControllerRequest.DeclareLost(ApiController.getIdentity(3)));
     }
 
     @Test
@@ -250,7 +251,8 @@ class AdminApiTest {
         PartitionId partitionId = new PartitionId(topic.id(), 0);
         TestClient follower = cluster.connectClient(3);
         assertThat(follower.callOperator(new OperatorRequest.DescribeTopic("events")))
-                .isEqualTo(new OperatorResponse.TopicState(cluster.controller.image.findTopic("events")));
+                .isEqualTo(new OperatorResponse.TopicState(
+                        cluster.controller.getImage().findTopic("events")));
         assertThat(follower.callOperator(
                         new OperatorRequest.DescribeReplicas(List.of(partitionId, new PartitionId(topic.id(), 9)))))
                 .isEqualTo(new OperatorResponse.Replicas(List.of(new ReplicaState(

@@ -29,7 +29,7 @@ class OperatorVersionTest {
     @BeforeEach
     void markBrokerSlow() {
         cluster.controller.commitRecords(List.of(new MetadataRecord.PutBroker(
-                cluster.controller.image.findBroker(2).withSlow(true))));
+                cluster.controller.getImage().findBroker(2).withSlow(true))));
     }
 
     @Test

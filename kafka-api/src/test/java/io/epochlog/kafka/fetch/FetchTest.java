@@ -161,7 +161,7 @@ class FetchTest {
     void refreshesImageForConsumerWithLaterEpoch() {
         producer.produceRecords(topic, 0, 0, 2, 10);
         cluster.simulation.runForMs(400);
-        cluster.getBroker(2).channel().updateDelayMs = 5_000;
+        cluster.getBroker(2).channel().setUpdateDelayMs(5_000);
         cluster.controller.electLeader(topic, 0, 2);
         PartitionData result = cluster.connectClient(2)
                 .fetchPartition(topic, Requests.createPosition(0, 0).setCurrentLeaderEpoch(2));

@@ -106,7 +106,7 @@ class MetadataResponseTest {
 
     @Test
     void namesControllerThatHasTheListenerOfTheClient() {
-        BrokerState broker = cluster.controller.image.findBroker(2);
+        BrokerState broker = cluster.controller.getImage().findBroker(2);
         Endpoint endpoint = broker.profile().kafkaEndpoint();
         cluster.controller.commitRecords(List.of(new MetadataRecord.PutBroker(broker.withProfile(new BrokerProfile(
                 endpoint, broker.profile().peerEndpoint(), "", "host", Map.of("outside", endpoint))))));

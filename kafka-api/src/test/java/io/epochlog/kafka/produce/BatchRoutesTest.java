@@ -21,7 +21,7 @@ class BatchRoutesTest {
 
         ownerIndex = 2;
         cluster.moveLeader(topic, 0, 2);
-        routes.updateTopic(cluster.controller.image.findTopic(topic.id()));
+        routes.updateTopic(cluster.controller.getImage().findTopic(topic.id()));
 
         assertThat(routes.acquireOwner(1)).isEqualTo(2);
         for (int count = 0; count < 2; count++) {

@@ -196,7 +196,7 @@ class ProduceTest {
 
     @Test
     void answersTopicThatBrokerHasNotSeenWithUnchangedRetry() {
-        cluster.getBroker(1).channel().updateDelayMs = 1_000;
+        cluster.getBroker(1).channel().setUpdateDelayMs(1_000);
         Topic newTopic = cluster.controller.createTopic("new", 1, Map.of());
         assertError(client.produceBatch(newTopic, 0, Requests.createBatch(0, 1, 10)), Errors.NOT_LEADER_OR_FOLLOWER);
     }

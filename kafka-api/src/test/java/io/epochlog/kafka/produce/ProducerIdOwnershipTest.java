@@ -169,7 +169,7 @@ class ProducerIdOwnershipTest {
     private void setBindingAge(long ageMs) {
         commitRecord(new MetadataRecord.StartProducerIdBinding(
                 cluster.controller
-                        .image
+                        .getImage()
                         .getSecurity()
                         .getProducerIdOwners()
                         .start()

@@ -231,7 +231,7 @@ class AuthorizationFaultTest {
 
     private Topic createSecretTopic(Fault fault) {
         if (fault == Fault.STALE_IMAGE) {
-            cluster.getBroker(1).channel().updateDelayMs = 1_000;
+            cluster.getBroker(1).channel().setUpdateDelayMs(1_000);
             return cluster.controller.createTopic(SECRET, 1, Map.of());
         }
         Topic secret = cluster.createTopic(SECRET, 1);

@@ -90,7 +90,7 @@ class AuthorizationTest {
         }
         assertThat(cluster.groupRequests)
                 .noneMatch(request -> request.toString().contains(NAME));
-        assertThat(cluster.controller.image.findTopic(NAME)).isNotNull();
+        assertThat(cluster.controller.getImage().findTopic(NAME)).isNotNull();
     }
 
     @Test
@@ -251,7 +251,7 @@ class AuthorizationTest {
 
     @Test
     void doesNotResolveTopicIdThatOnlyLaterImageKnows() {
-        cluster.getBroker(1).channel().updateDelayMs = 100;
+        cluster.getBroker(1).channel().setUpdateDelayMs(100);
         Topic secret = cluster.controller.createTopic("secret", 1, Map.of());
 
         assertThat(alice.fetchPartition(secret, Requests.createPosition(0, 0)).errorCode())
@@ -388,7 +388,7 @@ class AuthorizationTest {
         addAcl(new Acl(Acl.ANY_PRINCIPAL, "*", topicType, "billing.audit", false, AclOperation.WRITE.code(), false));
         addAcl(new Acl(Acl.ANY_PRINCIPAL, "10.0.0.1", topicType, "*", false, AclOperation.READ.code(), true));
         SecurityImage image = MetadataImage.EMPTY
-                .applyRecords(1, cluster.controller.image.toRecords())
+                .applyRecords(1, cluster.controller.getImage().toRecords())
                 .getSecurity();
         Permissions permissions = new Permissions(image, ALICE, "10.0.0.2");
 
@@ -409,7 +409,7 @@ class AuthorizationTest {
                         .isAllowed(AclOperation.READ, ResourceType.TOPIC, NAME))
                 .isTrue();
         addAcl(new Acl(ALICE, "*", topicType, "bill", true, AclOperation.ALL.code(), false));
-        assertThat(new Permissions(cluster.controller.image.getSecurity(), ALICE, "10.0.0.2")
+        assertThat(new Permissions(cluster.controller.getImage().getSecurity(), ALICE, "10.0.0.2")
                         .isAllowedOnAnyTopic(AclOperation.WRITE))
                 .isFalse();
     }

@@ -160,7 +160,7 @@ class SessionTest {
 
     @Test
     void tellsMisroutedClientToBootstrapAgain() {
-        String clusterId = KafkaIds.formatClusterId(cluster.controller.image);
+        String clusterId = KafkaIds.formatClusterId(cluster.controller.getImage());
         assertThat(client.callApi(
                                 new ApiVersionsRequestData()
                                         .setClusterId(clusterId)

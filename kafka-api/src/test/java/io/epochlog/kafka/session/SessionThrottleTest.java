@@ -39,7 +39,7 @@ class SessionThrottleTest {
         client.sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of("events")), 5);
         cluster.simulation.runForMs(3_000);
 
-        assertThat(cluster.controller.image.findTopic("events") == null).isEqualTo(expectedDeleted);
+        assertThat(cluster.controller.getImage().findTopic("events") == null).isEqualTo(expectedDeleted);
         assertThat(client.closed).isNotEqualTo(expectedDeleted);
     }
 

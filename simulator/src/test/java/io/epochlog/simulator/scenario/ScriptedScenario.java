@@ -32,11 +32,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Production storage, replication and Kafka API under a {@link ScriptedController}, for exact epochs and timing. */
+/** Production storage, replication and Kafka API under a {@link ScenarioController}, for exact epochs and timing. */
 final class ScriptedScenario extends Scenario {
     private static final Pattern EPOCH_RANGE = Pattern.compile("(\\d+):\\[(\\d+),(\\d+)\\)");
 
-    final ScriptedController controller;
+    final ScenarioController controller;
     private final Map<Integer, Broker> brokers = new HashMap<>();
     private final Map<Integer, SessionProxy> proxies = new HashMap<>();
     private ReplicationSettings settings = ReplicationSettings.DEFAULTS;
@@ -48,7 +48,7 @@ final class ScriptedScenario extends Scenario {
 
     ScriptedScenario(long seed, int partitionCount) {
         super(seed);
-        controller = new ScriptedController(simulation, partitionCount);
+        controller = new ScenarioController(simulation, partitionCount);
     }
 
     void setLookupEpochCount(int epochCount) {
