@@ -26,7 +26,8 @@ class ArchitectureTest {
     /** Lowest first. A package may depend only on those before it. */
     private static final List<String> PACKAGE_ORDER = List.of(
             "runtime",
-            "metadata", "testkit",
+            "metadata",
+            "testkit",
             "raft",
             "storage",
             "replication",
