@@ -59,7 +59,7 @@ public final class ControlPlaneBenchmark {
         ExitEvidence exits = new ExitEvidence();
         detector = new FailureDetector(runtime, ControllerSettings.DEFAULTS.failureDetection(), () -> state, exits, () -> {});
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
-        Reassignments reassignments = new Reassignments(metrics, elections, _ -> false);
+        Reassignments reassignments = new Reassignments(metrics, elections, _ -> false, (_, _) -> false);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(metrics, 64, elections, new RecoveryElections(elections), reassignments, detector, firstOffsets);
@@ -132,7 +132,7 @@ public final class ControlPlaneBenchmark {
         });
         IntStream.range(0, brokerCount).forEach(this::registerBroker);
         SplittableRandom random = new SplittableRandom(1);
-        var topics = new TopicOperations(ControllerSettings.DEFAULTS.limits(), s -> new ReplicaPlacer(s, 16, random), elections, firstOffsets);
+        var topics = new TopicOperations(ControllerSettings.DEFAULTS.limits(), s -> new ReplicaPlacer(s, 16, random), (_, _) -> false, elections, firstOffsets);
         for (int index = 0; index < Math.round(brokerCount * 444 / 3333.0); index++) {
             var request = new ControllerRequest.CreateTopic(
                     new UUID(random.nextLong(), random.nextLong()), "t" + index, 3333, 3, List.of(), Map.of(), false);
