@@ -1,5 +1,6 @@
 package io.epochlog.broker;
 
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
@@ -40,11 +41,13 @@ final class RestartProgress {
                 Objects.requireNonNull(image.findBroker(identity.brokerId())).acceptsLeadership();
         boolean anyUnavailable = false;
         boolean leadershipPending = false;
+        PartitionView view = new PartitionView();
         for (Topic topic : image.getTopics()) {
-            for (PartitionState partition : topic.partitions()) {
-                if (!partition.replicas().contains(identity.brokerId())) {
+            for (int index = 0; view.wrapPartition(topic, index); index++) {
+                if (!view.hasReplica(identity.brokerId())) {
                     continue;
                 }
+                PartitionState partition = view.createState();
                 if (partition.isr().contains(identity)) {
                     leadershipPending |= acceptsLeadership
                             && partition.targetReplicas().isEmpty()

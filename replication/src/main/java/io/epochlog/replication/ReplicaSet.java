@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
@@ -158,12 +159,11 @@ final class ReplicaSet {
     }
 
     private void applyTopic(MetadataImage image, Topic topic) {
-        int partitionIndex = 0;
-        for (PartitionState state : topic.partitions()) {
-            if (isAssignedHere(state)) {
-                applyPartition(image, new PartitionId(topic.id(), partitionIndex));
+        PartitionView view = new PartitionView();
+        for (int index = 0; view.wrapPartition(topic, index); index++) {
+            if (view.hasReplica(context.identity().brokerId()) && isAssignedHere(view.createState())) {
+                applyPartition(image, new PartitionId(topic.id(), index));
             }
-            partitionIndex++;
         }
     }
 
