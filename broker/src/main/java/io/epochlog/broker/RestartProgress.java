@@ -1,9 +1,9 @@
 package io.epochlog.broker;
 
-import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
 import java.util.Objects;
 

@@ -1,12 +1,12 @@
 package io.epochlog.replication;
 
-import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.api.PartitionLeader;

@@ -89,7 +89,8 @@ public final class ControllerState {
 
     public ByteBuffer encodeSnapshot() {
         List<ControllerRecord> records = new ArrayList<>();
-        (image.getFeatureVersion() >= FeatureVersion.V4 ? image.toPackedRecords() : image.toRecords()).forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
+        (image.getFeatureVersion() >= FeatureVersion.V4 ? image.toPackedRecords() : image.toRecords())
+                .forEach(record -> records.add(new ControllerRecord.ChangeImage(record)));
         evidence.forEach((brokerId, value) -> records.add(new ControllerRecord.PutEvidence(brokerId, value)));
         walPositions.forEach((brokerId, positions) -> positions.forEach(
                 (shardIndex, value) -> records.add(new ControllerRecord.PutWalPosition(brokerId, value, shardIndex))));
