@@ -167,8 +167,7 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
         }
         return probeDisk(entry, () -> {
                     if (mayCreate) {
-                        FileDisk.createDurably(entry);
-                    }
+                        FileDisk.createDurably(entry); } else if (Files.notExists(entry)) { throw new IOException("it does not exist, and shards are missing; mount its disk, or create it to rebuild them"); }
                     return writeProbe(entry);
                 })
                 .isPresent();
