@@ -167,7 +167,11 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
         }
         return probeDisk(entry, () -> {
                     if (mayCreate) {
-                        FileDisk.createDurably(entry); } else if (Files.notExists(entry)) { throw new IOException("it does not exist, and shards are missing; mount its disk, or create it to rebuild them"); }
+                        FileDisk.createDurably(entry);
+                    } else if (Files.notExists(entry)) {
+                        throw new IOException(
+                                "it does not exist, and shards are missing; mount its disk, or create it to rebuild them");
+                    }
                     return writeProbe(entry);
                 })
                 .isPresent();
