@@ -230,7 +230,8 @@ public final class SeedRun {
                 }
             }
         }
-        if (TransactionWorkload.requiresForcedElection(seed) && !kinds.contains(FaultKind.FORCED_ELECTION)) {
+        if ((TransactionWorkload.requiresForcedElection(seed) || TieringWorkload.requiresForcedElection(seed))
+                && !kinds.contains(FaultKind.FORCED_ELECTION)) {
             kinds.add(FaultKind.FORCED_ELECTION);
         }
 

@@ -41,8 +41,16 @@ final class TieringWorkload {
     }
 
     static boolean isEnabled(long seed, StorageVariant variant) {
-        return (seed % 7 == 3 || (seed >= FIRST_DEDICATED_SEED && seed <= LAST_DEDICATED_SEED))
-                && variant.initialFeatureVersion() >= FeatureVersion.V4;
+        return isCandidate(seed) && variant.initialFeatureVersion() >= FeatureVersion.V4;
+    }
+
+    /** S11 needs a forced leader that lacks uploaded records, which the other faults seldom leave. */
+    static boolean requiresForcedElection(long seed) {
+        return isCandidate(seed) && seed % 3 == 0;
+    }
+
+    private static boolean isCandidate(long seed) {
+        return seed % 7 == 3 || (seed >= FIRST_DEDICATED_SEED && seed <= LAST_DEDICATED_SEED);
     }
 
     Map<String, String> drawTopicSettings() {
@@ -55,7 +63,8 @@ final class TieringWorkload {
 
     void startFaults() {
         faultsActive = true;
-        changeFaults();
+        // Uploads continue while the first forced election isolates its leader.
+        simulation.scheduleMs(requiresForcedElection(simulation.getSeed()) ? 2_000 : 0, this::changeFaults);
     }
 
     void endFaults() {

@@ -112,6 +112,13 @@ class BucketTest {
                     .isEqualTo(1_205 + 12);
         }
         assertThat(fixture.readMetric(leaderId, "tiering_read_bytes_total")).isGreaterThan(2_000_000);
+
+        int purgerId = fixture.getCluster().getBrokers().getFirst().id();
+        long deletedCount = fixture.readMetric(purgerId, "tiering_deleted_objects_total");
+        fixture.runCommandInJvm("topic", "delete", topic, "--purge").assertSuccess();
+        ClusterControl.waitUntil(
+                "the objects are deleted",
+                () -> fixture.readMetric(purgerId, "tiering_deleted_objects_total") > deletedCount + 10);
     }
 
     /** Every third transaction aborts. Timestamps increase by 1 ms with each record. */

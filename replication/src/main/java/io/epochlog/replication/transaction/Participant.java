@@ -116,9 +116,8 @@ final class Participant {
                     RemotePointer pointer = leader.getRemoteLog() == null
                             ? RemotePointer.NONE
                             : leader.getRemoteLog().getPointer();
-                    if (pointer.containsOffset(open.firstOffset())
-                            && (reply.status() == Status.NO_TRANSACTION || reply.status() == Status.UNKNOWN_OUTCOME)) {
-                        // S17: a forced election has removed the marker, whose outcome the uploaded records keep.
+                    if (hasUploadedOutcome(pointer, open, reply.status())) {
+
                         appendMarker(producer, !pointer.abortMarkerOffsets().containsKey(open.producerId()), callback);
                         return;
                     }
@@ -171,6 +170,12 @@ final class Participant {
         } else {
             callback.accept(TransactionReply.RETRY);
         }
+    }
+
+    /** S17: returns whether a forced election has removed the marker, and only the uploaded records still show its outcome. */
+    private static boolean hasUploadedOutcome(RemotePointer pointer, TransactionRange open, Status status) {
+        return pointer.containsOffset(open.firstOffset())
+                && (status == Status.NO_TRANSACTION || status == Status.UNKNOWN_OUTCOME);
     }
 
     private void logUnknownOutcome(TransactionRange open) {

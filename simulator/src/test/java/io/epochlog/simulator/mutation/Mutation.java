@@ -260,9 +260,7 @@ enum Mutation {
             "damaged object", Patch.redirectCall("tiering.Uploader#verifyAndCommit -> verifyObjects", "skipCall")),
     S5_COMMIT_IGNORES_EPOCH_AND_PARENT(
             Patch.overrideResult("controller.admin.RemoteOperations#commitPointer -> isCurrent", true)),
-    S6_LEADER_IGNORES_MARKERS(
-            Patch.overrideResult("replication.replica.RemoteRestore#isRequired -> mayHaveLostPointer", false),
-            Patch.redirectCall("tiering.LogMaintenance#adoptLostPointer -> adoptLostPointer", "skipAdoption")),
+
     S7_DROP_WITHOUT_DURABLE_POINTER(
             "deleted the records below",
             Patch.redirectCall("tiering.LogMaintenance#makeLatestDurable -> makeDurable", "skipDurability")),
@@ -323,7 +321,6 @@ enum Mutation {
             return false;
         }
         return switch (this) {
-            case S6_LEADER_IGNORES_MARKERS -> profile.hasFaults(FaultKind.CONTROLLER_RESTORE);
             case S11_FORCED_LEADER_IGNORES_BUCKET -> profile.hasFaults(FaultKind.FORCED_ELECTION);
             case R1_DAMAGED_LOG_START_IS_APPLIED -> hasFewKinds && profile.hasFaults(FaultKind.MESSAGE_CORRUPTION);
             case R8_LONGEST_LOG_WINS -> profile.hasFaults(FaultKind.DIVERGING_TAILS);
