@@ -61,7 +61,12 @@ groups:
         expr: epochlog_stopped_replicas > 0
         labels: {severity: critical}
         annotations:
-          summary: '{{ $labels.instance }} stopped {{ $value }} replicas whose leader contradicts committed records.'
+          summary: '{{ $labels.instance }} stopped {{ $value }} replicas whose leader contradicts committed records, or whose log is on the wrong shard.'
+      - alert: EpochlogShardOffline
+        expr: epochlog_offline_shards > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} runs without {{ $value }} shards, whose disk was unusable at its start.'
       - alert: EpochlogFilesDeleted
         expr: (epochlog_storage_restored_files_total > 0 and epochlog_uptime_seconds < 3600 or increase(epochlog_storage_restored_files_total[1h])) > 0
         labels: {severity: warning}

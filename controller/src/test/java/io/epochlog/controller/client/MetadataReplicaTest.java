@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.protocol.ControllerMessage.Delta;
 import io.epochlog.controller.protocol.RecordList;
+import io.epochlog.metadata.ActivationStamp;
 import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.ImageStamp;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -18,6 +22,7 @@ import io.epochlog.testkit.Simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +69,22 @@ class MetadataReplicaTest {
 
         simulation.runForMs(100);
         assertThat(updates).map(update -> update.image().getIndex()).containsExactly(1L, 2L, 3L);
+    }
+
+    /** R16: the newest store and the stored image agree, and must not hide a store that has acted on a lost history. */
+    @Test
+    void reportsAFurtherStoreOfAnotherHistoryAndPublishesNoImage() {
+        applySnapshot(createTopicImage());
+        ActivationStamp current = replica.getPublishedImage().getHistory().getActivationStamp();
+        ActivationStamp lost = new ActivationStamp(1, List.of(77L));
+        replica.recordDiskReports(
+                Map.of(0, createDiskReport(current), 1, createDiskReport(lost), 2, createDiskReport(current)));
+        applyDelta(1, createPartition(0, 2));
+        simulation.runForMs(10);
+
+        assertThat(replica.getReceivedIndex()).isEqualTo(2);
+        assertThat(replica.getPublishedImage().getIndex()).isEqualTo(1);
+        assertThat(replica.createReport(0).newestImage()).isEqualTo(new ImageStamp(1, lost));
     }
 
     @Test
@@ -143,5 +164,9 @@ class MetadataReplicaTest {
     private static MetadataImage createImage(long index, long lastBarrier, long stableBarrier) {
         return MetadataImage.EMPTY.applyRecords(
                 index, List.of(new MetadataRecord.SetBarriers(lastBarrier, stableBarrier)));
+    }
+
+    private static DiskReport createDiskReport(ActivationStamp activation) {
+        return new DiskReport(TOPIC_ID, TOPIC_ID, new WalPosition(1, 1), 1, false, List.of(), List.of(), activation);
     }
 }

@@ -2,7 +2,9 @@ package io.epochlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
+import io.epochlog.runtime.Metrics;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.ThreadLoop;
 import java.net.InetAddress;
@@ -54,6 +56,35 @@ class MonitoringServerTest {
                 .contains(
                         "epochlog_sync_seconds_bucket{le=\"0.001\"} 0",
                         "epochlog_sync_seconds_bucket{le=\"0.0025\"} 1");
+    }
+
+    @Test
+    void mergesTheGaugesOfShards() throws Exception {
+        EventLoop shardLoop = ThreadLoop.createWorker("state-s1", Throwable::printStackTrace);
+        registerShardGauges(metrics, loop, "state", 2);
+        registerShardGauges(metrics.createShardMetrics(shardLoop), shardLoop, "state-s1", 5);
+        server.markStarted(() -> true, () -> true);
+
+        assertThat(getPath("/metrics").body().lines())
+                .contains(
+                        "epochlog_on_own_thread 2.0",
+                        "epochlog_events_total 7.0",
+                        "epochlog_skew_milliseconds -5.0",
+                        "epochlog_scrub_percent 2.0",
+                        "epochlog_memory_bytes{kind=\"shared\"} 7.0",
+                        "epochlog_memory_bytes{kind=\"state-s1\"} 5.0");
+    }
+
+    private static void registerShardGauges(Metrics shard, EventLoop shardLoop, String threadName, long value) {
+        shard.createCounter("events_total", "Test.").add(value);
+        shard.registerGauge(
+                "on_own_thread", "Test.", () -> Thread.currentThread().getName().equals(threadName) ? 1 : 0);
+        shard.registerGauge("skew_milliseconds", "Test.", () -> -value);
+        shard.registerGauge("scrub_percent", "Test.", () -> value);
+        shard.registerGaugeFamily(new GaugeFamily("memory_bytes", "Test.", List.of("kind"), shardLoop, sink -> {
+            sink.addSample(value, "shared");
+            sink.addSample(value, threadName);
+        }));
     }
 
     @Test
