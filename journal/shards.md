@@ -68,6 +68,12 @@ Series 3 had 40 s, 15 s and fresh seeds, and touched the machine's memory first.
 - Scaling the young generation with the shards was a wrong guess: the one run with it was slower, though on a busier host. Only the limits scale now.
 - A retention of 8 s was a mistake too. In a profile with two shards, expiry, sealing and new log directories took over 6% of the CPU.
 
+## One shard before and after
+
+`bench/run-target double-rate` at 10,000 messages a second per broker, on tmpfs, alternating between 3abed5c7 and bec948d0. Other work loaded the same cores, and the
+p99 was 350 to 690 ms in both. A message cost 42.7, 46.1 and 45.1 µs before, and 45.5, 41.4 and 45.0 after. The range also contains other changes, and these runs
+cannot show a difference below about 10%.
+
 ## Profile
 
 At 170,000, of the CPU time of all three brokers:
