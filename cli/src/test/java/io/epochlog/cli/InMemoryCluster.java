@@ -14,6 +14,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.EarlyRelease;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.storage.epoch.EpochEntry;
@@ -35,6 +36,7 @@ public final class InMemoryCluster implements OperatorTransport {
     public final Set<Integer> unreachableBrokerIds = new HashSet<>();
     public List<Integer> diskFullBrokerIds = List.of();
     public List<Integer> declaredLostBrokerIds = List.of();
+    public EarlyRelease lastEarlyRelease;
     public List<Integer> movedBrokerIds = List.of();
     public Map<Integer, List<Integer>> fullShardIndexesByBroker = Map.of();
     public int shardCount = 1;
@@ -120,7 +122,7 @@ public final class InMemoryCluster implements OperatorTransport {
                         declaredLostBrokerIds,
                         movedBrokerIds,
                         fullShardIndexesByBroker,
-                        null);
+                        lastEarlyRelease);
             case OperatorRequest.ListWritablePartitions _ ->
                 new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));

@@ -9,6 +9,7 @@ import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +39,9 @@ final class OffsetFetchApi {
 
     private final ControllerChannel controller;
     private final CoordinatorPartitionRouter router;
-    private List<Runnable> refreshWaiters = new ArrayList<>();
+    /** Each takes whether a controller confirmed the metadata. */
+    private List<Consumer<Boolean>> refreshWaiters = new ArrayList<>();
+
     private boolean refreshInFlight;
 
     OffsetFetchApi(ControllerChannel controller, CoordinatorPartitionRouter router) {
@@ -50,14 +53,16 @@ final class OffsetFetchApi {
         List<OffsetFetchRequestGroup> groups =
                 version >= OffsetFetchRequest.BATCH_MIN_VERSION ? request.groups() : List.of(convertToGroup(request));
         ResponseBudget budget = new ResponseBudget(OffsetFetchRequest.BATCH_MIN_VERSION);
-        Runnable fetch = () -> Responses.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>gatherResponses(
-                groups,
-                (group, onResponse) -> fetchGroup(version, group, request.requireStable(), budget, onResponse),
-                responses -> callback.accept(new OffsetFetchResponse.Builder(responses)
-                        .build(version)
-                        .data()));
+        Consumer<Boolean> fetch =
+                mayTrustAbsence -> Responses.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>gatherResponses(
+                        groups,
+                        (group, onResponse) -> fetchGroup(
+                                version, group, request.requireStable(), mayTrustAbsence, budget, onResponse),
+                        responses -> callback.accept(new OffsetFetchResponse.Builder(responses)
+                                .build(version)
+                                .data()));
         if (version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION) {
-            fetch.run();
+            fetch.accept(true);
         } else {
             refreshWaiters.add(fetch);
             refreshMetadata();
@@ -70,11 +75,11 @@ final class OffsetFetchApi {
             return;
         }
         refreshInFlight = true;
-        List<Runnable> waiters = refreshWaiters;
+        List<Consumer<Boolean>> waiters = refreshWaiters;
         refreshWaiters = new ArrayList<>();
-        controller.sendRequest(new ControllerRequest.RefreshMetadata(), REFRESH_TIMEOUT_MS, _ -> {
+        controller.sendRequest(new ControllerRequest.RefreshMetadata(), REFRESH_TIMEOUT_MS, reply -> {
             refreshInFlight = false;
-            waiters.forEach(Runnable::run);
+            waiters.forEach(waiter -> waiter.accept(reply instanceof ControllerReply.Success));
             refreshMetadata();
         });
     }
@@ -83,14 +88,35 @@ final class OffsetFetchApi {
             short version,
             OffsetFetchRequestGroup group,
             boolean requireStable,
+            boolean mayTrustAbsence,
             ResponseBudget budget,
             Consumer<OffsetFetchResponseGroup> callback) {
         PendingRequest<OffsetFetchResponseGroup> pending = new PendingRequest<>(
-                (coordinatorPartition, reply) -> reply.complete(budget.readWithinBudget(
-                        () -> readOffsets(coordinatorPartition, version, group, requireStable))),
+                (coordinatorPartition, reply) -> {
+                    if (!mayTrustAbsence) {
+                        checkNoDeletedTopic(coordinatorPartition, group);
+                    }
+                    reply.complete(budget.readWithinBudget(
+                            () -> readOffsets(coordinatorPartition, version, group, requireStable)));
+                },
                 error -> OffsetFetchResponse.groupError(group, error.error(), version),
                 callback);
         router.submitRequest(group.groupId(), pending.requireConfirmation());
+    }
+
+    /** R17: the client may know that the topic was undeleted or recreated, and would skip its records if it got no offsets. */
+    private static void checkNoDeletedTopic(CoordinatorPartition coordinatorPartition, OffsetFetchRequestGroup group) {
+        if (group.topics() != null
+                && group.topics().stream()
+                        .anyMatch(topic -> coordinatorPartition
+                                        .getTopics()
+                                        .topicMetadata(topic.name())
+                                        .isEmpty()
+                                && coordinatorPartition
+                                        .getSuccessorOffsets()
+                                        .hasMarker(group.groupId(), topic.name()))) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+        }
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

@@ -77,7 +77,7 @@ public final class CoordinatorFixture {
     public final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
     public final Map<PartitionId, Long> highWatermarks = new HashMap<>();
     public InMemoryLeader leader;
-    boolean controllerAvailable = true;
+    public boolean controllerAvailable = true;
     boolean clientMergesListings = true;
     boolean clientAwaitsResponse;
 

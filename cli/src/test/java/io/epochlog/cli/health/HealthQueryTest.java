@@ -8,6 +8,7 @@ import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.EarlyRelease;
 import io.epochlog.runtime.network.Endpoint;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,16 @@ class HealthQueryTest {
                 .startsWith("degraded")
                 .contains("shards with a failed disk (1): shard 2 of broker 3 with 1 replicas", "restart the broker")
                 .endsWith("epochlog cluster rebalance --execute --bootstrap-server host:2");
+    }
+
+    @Test
+    void reportsEarlyPurgeOfDeletedData() {
+        cluster.lastEarlyRelease = new EarlyRelease(2, "events", 1_000);
+
+        HealthReport report = new HealthQuery(cluster.connectView()).fetchReport(Duration.ofSeconds(1));
+
+        assertThat(report.formatWithCommands(""))
+                .contains("deleted data was purged early", "last of topic events, for broker 2");
     }
 
     @Test

@@ -211,7 +211,7 @@ public final class SuccessorOffsets {
         };
     }
 
-    private boolean hasMarker(String groupId, String topicName) {
+    public boolean hasMarker(String groupId, String topicName) {
         return markedNamesByGroupId.getOrDefault(groupId, Set.of()).contains(topicName);
     }
 

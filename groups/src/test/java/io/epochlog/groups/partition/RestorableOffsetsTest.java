@@ -78,6 +78,15 @@ class RestorableOffsetsTest {
     }
 
     @Test
+    void withholdsAbsenceOfOffsetsWhileTopicMayHaveBeenUndeleted() {
+        fixture.hideTopic("events", FIRST_OFFSET);
+        fixture.controllerAvailable = false;
+
+        assertThat(client.fetchGroup(9, 0).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(createClient("audit", "events").fetchOffsets(0)).containsExactly(-1L);
+    }
+
+    @Test
     void doesNotReturnDeletedGroupWithItsTopic() {
         Topic topic = fixture.hideTopic("events", FIRST_OFFSET);
         deleteGroup("billing");
