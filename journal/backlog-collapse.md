@@ -103,6 +103,30 @@ Five runs verified all 14.7 million records. The second run after the changes wa
 measured on these machines; against the 600,000 of another, these runs served 85 to 96%. No run lasted until the p99 had returned. Some
 producers lagged by up to 17 s while others kept up, for an unknown reason. `bench/run-target backlog` is the longer form of this run.
 
+## The highest rate of two cores
+
+`bench/run-target highest-rate` and `backlog`, light clients, tmpfs, on quiet 32-core machines. These are single runs, and verified unless marked. The clients used 3.2 to 3.8 of their 26 cores.
+
+| System | Retained per partition | Offered, thousands per second | p99 of each window, ms | Served under overload |
+|---|---|---|---|---|
+| Kafka, 45 s of warm-up | 512 MiB | 300, 420, 540, 660, 780 | 141, 178, 225, 266, 2,097 | 645 to 684 |
+| epochlog, not drained | 512 MiB | 450, 600 and more | 53 in the first | 529 to 576 |
+| Before the changes below | 1 GiB | 495, 570, 645, 720 | 40, 2,163, 6,914, 12,845 | 393 to 530 |
+| After them | 1 GiB | the same | 1,630, 1,819, 5,931, 11,403 | 415 to 584 |
+| After them, `backlog` | 1 GiB | 855 for 20 s, then 285 | 73 in the last 5 s | 500 to 614 |
+
+Kafka held 100 ms at no rate that was offered, so its highest rate is unknown. Its short retention may be the cause. It serves more than epochlog under overload.
+The first window of the fourth row is unexplained; the backlog began during the warm-up.
+
+**A saturated broker uses 1.5 of its two cores:** state thread 61 to 66%, WAL 39 to 49%, network 22 to 29%. The served rate falls by a fifth once retention
+deletes, although the maintenance thread then takes only 11 to 18%.
+
+| Change | Share of a local profile before | Gain in whole runs |
+|---|---|---|
+| A peer frame of 128 KiB is flushed at once, so Netty no longer allocates, zeroes and frees chunks | 1.9% | Not resolved |
+| A waiting batch stays in its request instead of being copied | Half of the 3 KB allocated per message under a backlog | Not resolved |
+| One write of the extents' change marker per segment instead of per batch | 0.7% | Not resolved |
+
 ## Copies of a byte
 
 Costs on two cores before the changes, in a broker that leads a third of the bytes that it stores.
@@ -117,7 +141,11 @@ Costs on two cores before the changes, in a broker that leads a third of the byt
 | Those to the sockets | 3 | 0.93 | Yes |
 | Peer's socket to the read buffer | 2 | 0.39 | Yes |
 | Read buffer to the cumulation | 2 | 0.33 | Removed |
+| A waiting batch to its own array, under a backlog | 1 | | Removed |
 | Tail cache to a chunk, and that to the segment | 1.9 | 0.49 | Mostly removed |
+
+In a later profile, the three copies that are not needed took 2.5% (the request's array), 2.5% (peer messages) and 1.3% (Fetch responses) of a broker's time. Allocating the pages of the
+tmpfs took 18%. They were left, because the broker is not limited by its CPU time there.
 
 ## Wrong guesses and traps
 
@@ -126,3 +154,4 @@ Costs on two cores before the changes, in a broker that leads a third of the byt
 - A virtual machine's first touch of memory made tmpfs writes several times slower, and two cores served 170,000 to 190,000. It looks like a collapse.
   Fill and empty the tmpfs before a run. The first row of the first table was measured without that.
 - A CPU timer has the resolution of the kernel's tick. An interval of 2 ms halved every cost.
+- Short retention measures expiry: with segments of 32 MB, the digests of each producer's last batches took 12% of the CPU time. The workloads retain 1 GiB.
