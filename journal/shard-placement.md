@@ -62,5 +62,6 @@ The image stores no byte for shards: a flag shares the byte that marks the leade
 The first two rows were weaker than they looked. With one to three partitions, the placement put nearly every replica on shard 0, so about a third of the seeds
 with shards ever forwarded a batch. In the first row, 6 of the first 174 seeds with shards reached a move.
 
-The failure was a stall of a transactional producer for 5 s, and is open. An idle call link between two brokers had gone silent after an earlier fault. When a
-later fault left it as the only relay to a leader, the call waited for the link's timeout. Nothing in it depends on shards.
+The failure was a stall of a transactional producer for 5 s. An idle call link between two brokers had gone silent after an earlier fault. When a
+later fault left it as the only relay to a leader, the call waited for the link's timeout. Nothing in it depends on shards. A relay's link is now reopened if it has been
+idle for 1 s. `TransactionRelayTest` reproduces the stall; the seed's schedule had changed by then, so it was not rerun.

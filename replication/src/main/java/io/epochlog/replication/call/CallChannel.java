@@ -176,6 +176,10 @@ public final class CallChannel<Q, R> {
                     .collect(Collectors.toCollection(ArrayList::new));
             Collections.shuffle(relayIds, runtime.random());
             for (int relayId : relayIds.subList(0, Math.min(MAX_RELAY_COUNT, relayIds.size()))) {
+                CallLink<Q, R> relayLink = linksByBrokerId.get(relayId);
+                if (relayLink != null) {
+                    relayLink.closeIfIdle(RELAY_TIMEOUT_MS);
+                }
                 openAttemptCount++;
                 getOrOpenLink(relayId).sendRequest(request, true, this::handleResult);
             }

@@ -92,6 +92,13 @@ final class CallLink<Q, R> implements PeerListener {
         }
     }
 
+    /** Nothing probes an idle connection, so one that has gone silent would hold its next call for {@link #TIMEOUT_MS}. */
+    void closeIfIdle(long idleTimeoutMs) {
+        if (!closed && !hasCalls() && lastReplyMs < loop.getMonotonicMs() - idleTimeoutMs) {
+            close();
+        }
+    }
+
     void close() {
         connection.close();
         handleClose(CloseReason.CLOSED);

@@ -47,6 +47,24 @@ final class TransactionRelayTest {
     }
 
     @Test
+    void relayIsReachedAlthoughItsIdleLinkHasGoneSilent() {
+        network.partition(A, COORDINATOR_ID);
+        producer.endTransaction(true);
+        scenario.runForMs(1_000);
+        network.unblockAllLinks();
+        List.of(B, C).forEach(relayId -> network.blackholeConnections(relayId, COORDINATOR_ID));
+        scenario.runForMs(10_000);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        assertThat(producer.getCoordinatorId()).isEqualTo(COORDINATOR_ID);
+        producer.writeValue(0, "second");
+
+        network.partition(A, COORDINATOR_ID);
+        producer.endTransaction(true);
+        scenario.runForMs(1_000);
+        assertThat(producer.readCommitted(0)).containsExactly("first", "second");
+    }
+
+    @Test
     void relayedRefusalOfMarkerIsRetriedBeforeTheLinkTimesOut() {
         scenario.getNode(B).kill();
         setMinInSyncReplicas(3);
