@@ -51,6 +51,16 @@ With unequal counts, the bound on sessions can outweigh the balance: emptying th
 
 The image stores no byte for shards: a flag shares the byte that marks the leader. On the wire, two empty lists add 2 bytes to a partition's record.
 
+`ScaleTest` with 1,000 brokers and 444,000 partitions, in three alternating runs on a heavily loaded machine. The later build also has the hidden ranges of undelete.
+
+| Step | Before shards | First version | Before shards, again | With early returns at one shard |
+|---|---|---|---|---|
+| Start an epoch of every partition, s | 0.70, 0.92, 0.99 | 1.79, 1.43, 1.71 | 1.35, 1.47, 1.18 | 1.56, 1.19, 1.67 |
+| Create all partitions, s | 2.4, 3.6, 2.6 | 3.4, 3.0, 3.2 | 2.8, 3.4, 2.6 | 2.4, 3.2, 4.7 |
+| Fail one broker, ms | 20, 19, 33 | 21, 26, 16 | 23, 29, 21 | 18, 24, 75 |
+
+The first version compared the placements of every changed partition. With the early returns the ranges overlap, but the noise would hide a cost of a third.
+
 ## Seeds
 
 | Build | Seeds | Failed |

@@ -321,6 +321,9 @@ public final class ControllerState {
     }
 
     private static boolean hasChangedShard(PartitionState before, PartitionState after, int brokerId) {
+        if (before.shardIndexes().isEmpty() && after.shardIndexes().isEmpty()) {
+            return false;
+        }
         int previousIndex = before.getShardIndex(brokerId);
         return previousIndex >= 0 && previousIndex != after.getShardIndex(brokerId);
     }

@@ -105,7 +105,8 @@ public record PartitionIndex(
             }
             countPendingReplicas(before, -1);
             countPendingReplicas(after, 1);
-            if (before == null || after == null || !haveSamePlacement(before, after)) {
+            if ((hasShards(before) || hasShards(after))
+                    && (before == null || after == null || !haveSamePlacement(before, after))) {
                 countShardLoads(before, -1);
                 countShardLoads(after, 1);
             }
@@ -127,6 +128,12 @@ public record PartitionIndex(
             return new PartitionIndex(loads, pendingCounts, shardLoads, leaderless, unbalanced, withHiddenRecords);
         }
 
+        private static boolean hasShards(@Nullable PartitionState state) {
+            return state != null
+                    && !(state.shardIndexes().isEmpty()
+                            && state.targetShardIndexes().isEmpty());
+        }
+
         private static boolean haveSamePlacement(PartitionState before, PartitionState after) {
             return before.shardIndexes().equals(after.shardIndexes())
                     && before.targetShardIndexes().equals(after.targetShardIndexes())
@@ -135,9 +142,7 @@ public record PartitionIndex(
         }
 
         private void countShardLoads(@Nullable PartitionState state, int delta) {
-            if (state == null
-                    || (state.shardIndexes().isEmpty()
-                            && state.targetShardIndexes().isEmpty())) {
+            if (state == null) {
                 return;
             }
             for (int brokerId : state.getCombinedReplicas()) {
