@@ -11,10 +11,12 @@ and F (crashes, hangs, access), with `recreation`, are 110 scripts on real proce
 | `recreation`, all four variants | Likewise | 0 of 22 consumers missed or repeated one of 600 records |
 | `run D recreation`, six at once, on a freshly patched copy | `b2a1b751` | 71 passed, and 1 set-up error |
 | `run D F recreation`, eight at once, with the default compiler | `6bca436b` | 109 passed. In `clients/producer-refused-forever-after-failed-batch`, the set-up's ListOffsets got `NOT_LEADER_OR_FOLLOWER` after two brokers had resumed, and is not retried. It passed 3 of 3 on `d46dc029` |
+| `run D F recreation`, six at once on 12 shared cores, at a load average of up to 78 on 32 cores | `1a0e67cd` | 107 passed. `groups/added-partitions-unassigned-with-kafka-python` failed with the symptom of the [client's race](bug-static-member-inherits-outdated-assignment.md). In `scale/metadata-refused-for-numbered-topics`, 118 of 1,027 partitions waited over 5 s. In `scale/fetch-stalls-behind-throttled-metadata`, a metrics request failed. Those two ran at the same time, and each passed alone on six cores |
+| 27 scripts that delete or expire data, after undelete | `57d4fd61` | 23 passed unchanged. Three waited in vain for dropped segments, and pass with `undelete.retention.ms=0`; so does a fourth that was run only with it. `clients/retry-duplicated-after-records-deleted` got that setting to keep its trigger. Its DeleteRecords then timed out once at a load average above 140, without a known cause, and it passed on `85880007` |
 | The five adapted scripts with `--control` | `a54ed20a` with the fix of `cluster health` | All passed |
 | The same five | `60f67e3` | All still fail, each with its original symptom |
 
-All ran on eight cores or fewer of a busy machine. Outside `control/`, `datapath/`, `scale/` and section F of `security/`, the JVMs had `-XX:TieredStopAtLevel=1`.
+The others ran on eight cores or fewer of a busy machine. Outside `control/`, `datapath/`, `scale/` and section F of `security/`, the JVMs had `-XX:TieredStopAtLevel=1`.
 
 ## Failures under load
 
