@@ -65,3 +65,24 @@ Instance metadata is off by default: outside AWS, its link-local address can bel
 - The export of the producer state held the log start for 10 s whenever a drop reached its offset, because it looked like a follower's rebuild. Drops then lagged by 10 s,
   and the seeds dropped little during their faults. Only an export at the log start holds it now.
 - A follower with an emptied metadata copy was asked to verify before it knew the cluster ID (seed 85,000,007).
+- At `log.level=debug`, the SDK's HTTP client logged signed headers and records. Its loggers now stop at the info level.
+- Seeds reached a forced leader below the pointer so seldom that the coverage check failed. With forced elections in a third of the tiered seeds, 11 of seeds 1 to 2,000 do. The mutation that
+  ignores markers was missed in 1,000 seeds, and is now detected by a scenario.
+
+## Measurements
+
+`experiments/tiered-storage/run-row DIRECTORY ROW`. Three brokers, the controllers, the clients and Garage shared three cores of a busy machine. The load was 15,000 records of 1 KiB
+a second on six partitions, not the main job. Every record was verified. Only the first row has three alternating runs, and no target counts as shown at the main job's scale.
+
+| Target | Rows | Result | |
+|---|---|---|---|
+| Uploads cost at most 5 µs a message, and 10% of the p99 | `plain`, `upload` | 68.6, 71.0, 67.9 µs without; 89.5, 86.1, 89.1 µs with. p99 36, 41, 42 ms without; 141, 121, 135 ms with | Missed |
+| A replay reads 80% of what the S3 client does | `replay-alone`, `client` | 142 MB/s in both runs. The client alone, between those runs: 131 to 247 MB/s over four rounds, and 286 to 462 MB/s half an hour earlier | Missed |
+| The live p99 stays within 20% during a replay | `replay` | 222 ms, against 151 ms over that run; one run | Missed |
+| A rebuild does not depend on the remote data | `rebuild-7`, `rebuild-98` | 174 MB in 4 s with about as much remote as local, and 126 MB in 2 s with 20 times as much; one run each | The bytes do not grow. The time until the ISR and the share of the link's limit were not measured |
+| A bucket that is stopped for five minutes | `outage`, 3,000 records a second | The longest stall was 140 ms. The p99 of the sampled windows stayed near 30 ms, and was 59 ms just after the outage. A replay that began during it completed | Met; `TieredStorageFaultTest` checks that uploads catch up |
+| Seven years of objects | `IndexTest` | 250,000 objects give a root below 16 KiB and two pages per lookup. The metadata has one pointer, and a start reads nothing | Heap and start-up time were not measured |
+
+By thread, one `upload` run spent 2.4 µs a message on PUT requests, 6.9 µs on the verifier's GET requests of 1 MiB, and 15.7 µs in the compilers, whose share of the SDK is unknown.
+The verifier now reads eight blocks per request. Two later `upload` runs took 72.6 and 67.0 µs, with a p99 of 106 and 82 ms. They include other changes of the data path and have no
+alternating baseline, so they do not show what that change gains.
