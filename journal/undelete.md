@@ -32,6 +32,8 @@ The simulator detects five mutations of these rules.
 
 - Reports of the log end were handled only for absent partitions, so every successor of a hidden topic started at 10^12. No seed noticed, since that is safe; a scenario test did.
 - Refusing all requests for a hidden topic also refused its reassignment, which would have blocked decommissioning.
+- Recovery did need a change. A leader served an undeleted topic before a majority had persisted the undeletion. After the loss of that broker and all controllers, the topic was hidden again
+  with acknowledged records, and would have been purged. A review found it, and no seed. The topic now stores the barrier, and leaders wait until it is stable (`UndeleteRecoveryTest`).
 - `group protect` and `quarantine restore` read the replicas' log starts, which are no longer what clients see.
 - Purging one topic every 2 s, doubling, would purge up to seven before the first freed space, because the checkpoint followed 5 s later. A store that is low on space now checkpoints
   at once after deleting a log. Records still wait for that checkpoint, so their rounds are 8 s apart.

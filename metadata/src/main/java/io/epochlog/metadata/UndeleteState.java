@@ -11,16 +11,18 @@ import java.util.stream.Stream;
  * @param aliasIds the ID that clients got with each new name, the current one last. With an unchanged ID, a client that still
  *     had it for the old name would write to this topic instead of that name's successor
  * @param limitLoweredTimeMs when a retention limit was last lowered, or 0
+ * @param undeletionBarrier the barrier of the last undeletion (R16), or 0
  */
-public record UndeleteState(long deletionIndex, long deletionTimeMs, List<UUID> aliasIds, long limitLoweredTimeMs) {
-    public static final UndeleteState NONE = new UndeleteState(0, 0, List.of(), 0);
+public record UndeleteState(
+        long deletionIndex, long deletionTimeMs, List<UUID> aliasIds, long limitLoweredTimeMs, long undeletionBarrier) {
+    public static final UndeleteState NONE = new UndeleteState(0, 0, List.of(), 0, 0);
 
     public UndeleteState withDeletion(long index, long timeMs) {
-        return new UndeleteState(index, timeMs, aliasIds, limitLoweredTimeMs);
+        return new UndeleteState(index, timeMs, aliasIds, limitLoweredTimeMs, undeletionBarrier);
     }
 
-    public UndeleteState withoutDeletion() {
-        return withDeletion(0, 0);
+    public UndeleteState withUndeletion(long barrier) {
+        return new UndeleteState(0, 0, aliasIds, limitLoweredTimeMs, barrier);
     }
 
     public UndeleteState withAlias(UUID aliasId) {
@@ -28,10 +30,11 @@ public record UndeleteState(long deletionIndex, long deletionTimeMs, List<UUID> 
                 deletionIndex,
                 deletionTimeMs,
                 Stream.concat(aliasIds.stream(), Stream.of(aliasId)).toList(),
-                limitLoweredTimeMs);
+                limitLoweredTimeMs,
+                undeletionBarrier);
     }
 
     public UndeleteState withLoweredLimit(long timeMs) {
-        return new UndeleteState(deletionIndex, deletionTimeMs, aliasIds, timeMs);
+        return new UndeleteState(deletionIndex, deletionTimeMs, aliasIds, timeMs, undeletionBarrier);
     }
 }

@@ -63,7 +63,7 @@ public final class TopicDeletions {
             }
             return;
         }
-        UndeleteState state = topic.getUndeleteState().withoutDeletion();
+        UndeleteState state = topic.getUndeleteState().withUndeletion(image.getHistory().lastBarrier());
         if (!request.name().equals(topic.name())) {
             checkNewName(image, topic, request.name());
             TopicOperations.checkUnusedId(image, request.aliasId());
