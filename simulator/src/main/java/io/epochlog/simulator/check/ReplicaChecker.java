@@ -346,7 +346,6 @@ public final class ReplicaChecker {
             long visibleOffset = leader == null ? 0 : leader.getVisibleStartOffset();
             if (visibleOffset > offset && visibleOffset != checkedVisibleStartOffset) {
                 checkedVisibleStartOffset = visibleOffset;
-                committed.recordLogStart(visibleOffset);
                 checkDeletedOffset(visibleOffset);
             }
         }
@@ -379,8 +378,7 @@ public final class ReplicaChecker {
             int forcedEpoch = Objects.requireNonNull(state).lastForcedEpoch();
             if (forcedEpoch > committed.getForcedEpoch()) {
                 committed.applyForcedElection(forcedEpoch, log);
-                bucketChecker.checkForcedElection(
-                        log.getPartitionId(), broker.node().getController().getImage());
+                bucketChecker.checkForcedElection(log.getPartitionId(), getShardImage());
                 recordEvent("leads after a forced election; committed=" + committed.getEndOffset());
             }
             if (!committed.coversEpoch(leader.getEpoch())) {
@@ -402,12 +400,12 @@ public final class ReplicaChecker {
                 committed.recordCommit(log.getEpochHistory(), highWatermark);
                 deletionChecker.recordCommit(log);
                 nameReuseChecker.recordCommit(
-                        broker.node()
-                                .getController()
-                                .getImage()
-                                .findTopic(log.getPartitionId().topicId()),
-                        log.getPartitionId());
+                        getShardImage().findTopic(log.getPartitionId().topicId()), log.getPartitionId());
             }
+        }
+
+        private MetadataImage getShardImage() {
+            return broker.node().getController(shardIndex).getImage();
         }
 
         /** Compares what is newly committed and still in memory; {@link #verifyWholeLogs} reads the rest. */
