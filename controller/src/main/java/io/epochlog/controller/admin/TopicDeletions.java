@@ -63,7 +63,8 @@ public final class TopicDeletions {
             }
             return;
         }
-        UndeleteState state = topic.getUndeleteState().withUndeletion(image.getHistory().lastBarrier());
+        UndeleteState state =
+                topic.getUndeleteState().withUndeletion(image.getHistory().lastBarrier());
         if (!request.name().equals(topic.name())) {
             checkNewName(image, topic, request.name());
             TopicOperations.checkUnusedId(image, request.aliasId());

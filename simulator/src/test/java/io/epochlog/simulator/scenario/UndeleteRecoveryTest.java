@@ -56,8 +56,8 @@ final class UndeleteRecoveryTest {
                         TOPIC_NAME,
                         TopicIds.generateId(scenario.getImage(), scenario.simulation.getRandom())),
                 _ -> {});
-        scenario.waitUntil(() ->
-                scenario.getBroker(A).node().getController().getImage().findTopic(TOPIC_NAME) != null);
+        scenario.waitUntil(
+                () -> scenario.getBroker(A).node().getController().getImage().findTopic(TOPIC_NAME) != null);
         assertThat(scenario.getImage().getHistory().isStable()).isFalse();
         return scenario.sendRecords(A, 3).receiveProduceResult();
     }
