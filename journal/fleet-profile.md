@@ -60,7 +60,24 @@ The rows separate most changes. Those within a row were not measured apart.
 | Resending proposals less often while many are open | It would save the controller some decoding, but lengthen a controller's failover. Not measured |
 | Reviewing waiting leaders less often | At most 6% of the profile, and it delays hand-overs |
 
+## The fleet afterwards
+
+[docs/scale.md](../docs/scale.md#ninety-brokers-on-one-machine) has the rows. A rack's failure stalled 17.9 and 17.8 s, where the earlier build had 16.1 and 15.6 s on another day.
+There were no alternating runs, so neither that nor the single broker's 0.8 s, after 1.0 and 1.4 s, shows an effect of the change.
+
+| Seconds after the rack's failure, in one run | 5 | 10 | 15 |
+|---|---|---|---|
+| Unacknowledged records | 1,745 | 22 | 21 |
+| Of 120,000 assigned partitions, those without a Fetch response for over 3 s | 47,644 | 12,474 | 242 |
+
+Producers have thus recovered within 10 s, and the stall is the consumers'. A client process ran out of open files in that run, and two brokers were marked slow.
+
+The kernel's automatic scheduling groups give each node, which has its own session, the weight of all 15 client processes together. With a session for each client process, one run
+stalled 11.6 s, but had two controller elections, and a client again ran out of open files. We did not keep that: it changes the benchmark and not the product.
+
 ## A cold start
+
+On 90 brokers the stall was 61 s. The brokers registered within about 30 s, and a controller became active seven times. We did not fix that.
 
 With 15 brokers on five shared cores, and all processes killed, a broker took 8.8 CPU seconds in the next 45 s: 1.9 for compiling and at least 1.3 for loading classes.
 The stall was 51 s, with four controller elections. With `bin/create-aot-cache` it was 42 s, with two. Each is one run.
