@@ -86,3 +86,13 @@ a second on six partitions, not the main job. Every record was verified. Only th
 By thread, one `upload` run spent 2.4 µs a message on PUT requests, 6.9 µs on the verifier's GET requests of 1 MiB, and 15.7 µs in the compilers, whose share of the SDK is unknown.
 The verifier now reads eight blocks per request. Two later `upload` runs took 72.6 and 67.0 µs, with a p99 of 106 and 82 ms. They include other changes of the data path and have no
 alternating baseline, so they do not show what that change gains.
+
+## A restored copy on the live bucket
+
+A recovered cluster has a higher generation, so S9 lets it delete the objects of an original that still runs. The backup page told operators to restore such copies, with only a warning.
+
+| Option | Verdict |
+|---|---|
+| Never delete keys of earlier generations | Not built. Expired and purged records would stay after every recovery, and the original would still adopt the copy's markers |
+| A lease object in the bucket | Not built. Garage ignores conditional PUT, and a stopped original holds no lease |
+| `cluster recover` refuses until the operator confirms | Chosen. It does not cover a copy that includes the controllers, which needs no recovery |

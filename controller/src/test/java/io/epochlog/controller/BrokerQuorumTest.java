@@ -339,6 +339,7 @@ class BrokerQuorumTest {
                         cluster.raftSettings,
                         Map.of(1, new Endpoint("localhost", 1)),
                         Set.of(),
+                        false,
                         300));
     }
 

@@ -319,6 +319,11 @@ public final class SimulatedCluster {
     /** Runs {@code cluster recover} on a controller's machine. All controllers stay stopped until {@link #endRecovery}. */
     public CompletableFuture<ClusterRecovery.Result> startRecovery(
             int controllerId, Set<Integer> lostBrokerIds, long timeoutMs) {
+        return startRecovery(controllerId, lostBrokerIds, true, timeoutMs);
+    }
+
+    public CompletableFuture<ClusterRecovery.Result> startRecovery(
+            int controllerId, Set<Integer> lostBrokerIds, boolean bucketExclusive, long timeoutMs) {
         timeline.recordEvent(null, "recovering on node " + controllerId + " with lostBrokerIds=" + lostBrokerIds);
         recovering = true;
         controllerIds.forEach(nodeId -> simulation.getNode(nodeId).kill());
@@ -331,6 +336,7 @@ public final class SimulatedCluster {
                 settings.raft(),
                 endpoints,
                 lostBrokerIds,
+                bucketExclusive,
                 timeoutMs);
         return ClusterRecovery.recoverMetadata(simulation.getNode(controllerId).start(), options);
     }

@@ -6,6 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
 import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,6 +215,26 @@ final class TieredStorageFaultTest {
         scenario.waitUntil(
                 () -> scenario.cluster.isHealthy() && tiered.getPointer().endOffset() == 500);
 
+        tiered.assertRecordsAreReadable(0);
+    }
+
+    @Test
+    void recoveryNeedsConfirmationThatNoOtherCopyUsesTheBucket() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        ClusterScenario scenario = tiered.scenario;
+        tiered.produceBatches(10);
+        tiered.awaitDrops(A, B, C);
+        scenario.cluster.restoreControllers(Map.of());
+
+        CompletableFuture<?> refused = scenario.cluster.startRecovery(101, Set.of(), false, 10_000);
+        scenario.waitUntil(refused::isDone);
+        assertThatThrownBy(refused::join).hasMessageContaining("--exclusive-bucket");
+
+        CompletableFuture<?> confirmed = scenario.cluster.startRecovery(101, Set.of(), true, 10_000);
+        scenario.waitUntil(confirmed::isDone);
+        confirmed.join();
+        scenario.cluster.endRecovery();
+        scenario.waitUntil(scenario.cluster::isHealthy);
         tiered.assertRecordsAreReadable(0);
     }
 
