@@ -10,6 +10,7 @@ import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +47,7 @@ public final class BrokerCommand {
             int shardCount,
             List<Integer> offlineShards,
             @Nullable String release) {
-        static BrokerRow describeBroker(ClusterView cluster, BrokerState broker, boolean slow) {
+        static BrokerRow describeBroker(BrokerState broker, boolean slow, @Nullable String release) {
             BrokerProfile profile = broker.profile();
             return new BrokerRow(
                     broker.identity().brokerId(),
@@ -59,10 +60,7 @@ public final class BrokerCommand {
                     profile.machine(),
                     profile.shardCount(),
                     profile.offlineShardIndexes(),
-                    cluster.askBroker(broker.identity().brokerId(), new OperatorRequest.DescribeRelease())
-                                    instanceof OperatorResponse.Release(String version)
-                            ? version
-                            : null);
+                    release);
         }
 
         String formatShards() {
@@ -76,6 +74,9 @@ public final class BrokerCommand {
 
     @Command(name = "list", description = "List the registered brokers.")
     static final class ListCommand implements Runnable {
+        /** An unreachable broker must not delay the list for long. */
+        private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+
         @Spec
         CommandSpec command;
 
@@ -96,9 +97,7 @@ public final class BrokerCommand {
                 List<Integer> slowBrokerIds = cluster.fetchSlowBrokerIds();
                 return cluster.getBrokers().stream()
                         .map(broker -> BrokerRow.describeBroker(
-                                cluster,
-                                broker,
-                                slowBrokerIds.contains(broker.identity().brokerId())))
+                                broker, slowBrokerIds.contains(broker.identity().brokerId()), fetchRelease(broker)))
                         .toList();
             });
             Table table = new Table("ID", "INCARNATION", "STATE", "ADDRESS", "RACK", "MACHINE", "SHARDS", "RELEASE");
@@ -112,6 +111,19 @@ public final class BrokerCommand {
                     row.formatShards(),
                     row.release()));
             output.print(rows, () -> table);
+        }
+
+        private @Nullable String fetchRelease(BrokerState broker) {
+            try (OperatorClient client = new OperatorClient(connection.getClientProperties(), RELEASE_TIMEOUT)) {
+                return broker.live()
+                                && client.sendRequest(
+                                                broker.profile().kafkaEndpoint(), new OperatorRequest.DescribeRelease())
+                                        instanceof OperatorResponse.Release(String version)
+                        ? version
+                        : null;
+            } catch (CommandException _) {
+                return null;
+            }
         }
     }
 
@@ -143,7 +155,7 @@ public final class BrokerCommand {
             BrokerRow row = ClusterView.queryCluster(connection, cluster -> {
                 BrokerState broker = cluster.getBroker(brokerId);
                 cluster.executeRequest(new OperatorRequest.DeclareLost(broker.identity()));
-                return BrokerRow.describeBroker(cluster, broker, false);
+                return BrokerRow.describeBroker(broker, false, null);
             });
             output.print(row, () -> "Declared incarnation " + row.incarnation() + " of broker " + row.id() + " lost.");
         }
