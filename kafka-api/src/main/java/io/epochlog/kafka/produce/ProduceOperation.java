@@ -71,6 +71,7 @@ final class ProduceOperation implements ResponseFrame {
     private int requestTimeoutMs;
     private @Nullable String transactionalId;
     private ClientProfile profile = ClientProfile.UNKNOWN;
+    private boolean epochPerTransaction;
     private boolean bytesReused;
     private boolean responseExpected;
     private boolean failed;
@@ -101,6 +102,7 @@ final class ProduceOperation implements ResponseFrame {
         requestTimeoutMs = request.getTimeoutMs();
         transactionalId = request.isTransactional() ? request.getTransactionalId() : null;
         profile = exchange.getSession().getProfile();
+        epochPerTransaction = exchange.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS;
         bytesReused = reused;
         openPartCount = 1;
         exchange.getSession().addProduceBytes(exchange.getSizeBytes());
@@ -315,7 +317,7 @@ final class ProduceOperation implements ResponseFrame {
                                 new TransactionalBatch(
                                         copyBatch(batch),
                                         Objects.requireNonNull(transactionalId),
-                                        exchange.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS,
+                                        epochPerTransaction,
                                         connectionId,
                                         this));
             } else {
@@ -326,6 +328,11 @@ final class ProduceOperation implements ResponseFrame {
         @Override
         public RetryBehavior getRetryBehavior() {
             return profile.getRetryBehavior(requestTimeoutMs);
+        }
+
+        @Override
+        public boolean hasEpochPerTransaction() {
+            return epochPerTransaction;
         }
 
         @Override

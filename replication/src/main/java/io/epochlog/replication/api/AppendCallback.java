@@ -22,6 +22,11 @@ public interface AppendCallback {
         return RetryBehavior.UNKNOWN;
     }
 
+    /** Returns whether each transaction of the producer has its own epoch (KIP-890). */
+    default boolean hasEpochPerTransaction() {
+        return false;
+    }
+
     default GapEvidence getGapEvidence() {
         return GapEvidence.FLAGGED;
     }

@@ -83,6 +83,13 @@ final class SequencePolicy {
             if (!isOutsideTransaction(waiting, match)) {
                 return decideByContent(attempt, check, match);
             }
+            if (match instanceof BatchMatch.Stored stored
+                    && stored.endOffset() <= leader.getLog().getLogStartOffset()) {
+                // A replica that was rebuilt above the batch cannot tell whether it belongs to the open transaction.
+                return waiting.callback().hasEpochPerTransaction()
+                        ? decideByContent(attempt, check, match)
+                        : failBatch(attempt, Status.CONFLICT);
+            }
             return attempt.repeated() ? decideNewRecords(attempt, check) : requestRetry(attempt);
         }
         if (followsKnownBatches(check) && !startsHigherEpoch(waiting.bytes())) {

@@ -129,6 +129,25 @@ final class TransactionPartitionHazardsTest {
         assertThat(producer.readCommitted(0)).containsExactly("charge");
     }
 
+    /** The rebuilt leader sees the transaction begin at the second batch. */
+    @ParameterizedTest
+    @CsvSource({"1, INVALID_RECORD", "2, offset=0"})
+    void retryOfDeletedFirstBatchIsNotAppendedAfterRebuild(int protocolVersion, String expectedResult) {
+        TransactionScenario producer = startProducer(protocolVersion);
+        ClusterScenario scenario = producer.scenario;
+        producer.writeValue(0, "deleted");
+        producer.writeValue(1, "retained");
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
+        assertThat(scenario.connectClient(A).deleteRecords(1)).isEqualTo("logStartOffset=1");
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.recoverBrokers(C);
+        producer.moveLeaders(C);
+
+        assertThat(producer.sendValue(0, "deleted").receiveProduceResult()).isEqualTo(expectedResult);
+        assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(2);
+    }
+
     /** A client can add records to the batch that it retries. Outside the transaction, they would survive an abort. */
     @Test
     void remainderOfOverlappingRetryBelongsToTheTransaction() {
