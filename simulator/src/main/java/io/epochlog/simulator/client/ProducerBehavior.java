@@ -36,9 +36,10 @@ record ProducerBehavior(
 
     /** Timestamps and equal records matter where batches are renumbered, and every stock client that does so retries in order. */
     static ProducerBehavior drawBehavior(RandomGenerator random) {
-        if (random.nextInt(4) == 0) {
+        int kindIndex = random.nextInt(8);
+        if (kindIndex % 4 == 0) {
             Timestamps timestamps = Timestamps.values()[random.nextInt(Timestamps.values().length)];
-            return new ProducerBehavior(true, true, Numbering.RENUMBER, timestamps, random.nextBoolean());
+            return new ProducerBehavior(kindIndex == 0, true, Numbering.RENUMBER, timestamps, random.nextBoolean());
         }
         return new ProducerBehavior(
                 false,
