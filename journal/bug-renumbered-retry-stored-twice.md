@@ -20,7 +20,7 @@ Seed 610044527 refuted the rule a third time. An answer was lost, and the produc
 deleted, a later batch failed, and the renumbered record was stored again. The first guess, a regression in segment drops, was wrong: the rule is as old as 0.3.3.
 Counting successors assumes that a waiting batch blocks later ones. Java's `RecordAccumulator` and librdkafka's `rd_kafka_toppar_producer_serve` do that, but the
 protocol does not require it. No count or duration is a proof for other clients, so `ClientProfile` now grants the rule to those two only. The simulated producers
-with unordered or constant timestamps name Java and block like it; the others still overtake, and name nothing. A mutation would need about 50,000 seeds, so
+with unordered or constant timestamps name Java and block like it in half of the cases; the others still overtake, and name nothing. A mutation would need about 50,000 seeds, so
 `failsRenumberedDeletedBatchOfClientThatCanRetryOutOfOrder` covers the rule.
 
 | Rejected | Why |

@@ -95,6 +95,13 @@ final class TopicDeletionCommands {
         private int purgeTopics(ClusterView cluster) {
             cluster.requireCurrentMetadata();
             Topic visible = selection.topicId == null ? cluster.findTopic(selection.name) : null;
+            if (visible != null
+                    && cluster.fetchHiddenTopics().stream()
+                            .anyMatch(topic -> topic.name().equals(selection.name))) {
+                throw new CommandException(
+                        "nothing was changed, because '" + selection.name
+                                + "' names both a topic and a deleted one. Name the deleted one with --id, from 'epochlog topic list --deleted'. To purge both, first delete the topic without --purge");
+            }
             List<UUID> topicIds = visible != null
                     ? List.of(visible.id())
                     : selection.fetchHiddenTopics(cluster).stream()

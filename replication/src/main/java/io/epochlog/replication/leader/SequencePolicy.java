@@ -84,7 +84,7 @@ final class SequencePolicy {
                 return decideByContent(attempt, check, match);
             }
             if (match instanceof BatchMatch.Stored stored
-                    && stored.endOffset() <= leader.getLog().getLogStartOffset()) {
+                    && !leader.getLog().getTransactions().hasTrackedBatchBelow(stored.endOffset())) {
                 // A replica that was rebuilt above the batch cannot tell whether it belongs to the open transaction.
                 return waiting.callback().hasEpochPerTransaction()
                         ? decideByContent(attempt, check, match)

@@ -23,6 +23,9 @@ public interface LogTransactions {
 
     List<TransactionRange> listOpenTransactions();
 
+    /** Returns whether this replica has had a transactional batch below {@code endOffset}. One that was rebuilt above it has not. */
+    boolean hasTrackedBatchBelow(long endOffset);
+
     /** Returns the aborted transactions that have records in the stable batches that {@link PartitionLog#measureCached} has just measured. */
     List<TransactionRange> listCachedAborts(long offset, int sizeBytes);
 

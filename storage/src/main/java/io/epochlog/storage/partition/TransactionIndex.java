@@ -65,6 +65,12 @@ public final class TransactionIndex implements LogTransactions {
     }
 
     @Override
+    public boolean hasTrackedBatchBelow(long endOffset) {
+        TransactionTable table = log.findTransactions();
+        return table != null && table.getFirstAnchor().offset() < endOffset;
+    }
+
+    @Override
     public List<TransactionRange> listOpenTransactions() {
         TransactionTable table = log.findTransactions();
         return table == null ? List.of() : table.listOpenRanges();

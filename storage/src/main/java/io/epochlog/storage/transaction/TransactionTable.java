@@ -106,6 +106,10 @@ public final class TransactionTable {
         return replacementCount;
     }
 
+    public Anchor getFirstAnchor() {
+        return anchors.getFirst();
+    }
+
     public Anchor getLastAnchor() {
         return anchors.getLast();
     }
