@@ -49,9 +49,12 @@ Local runs have three one-core brokers and one core for the clients, on a machin
 | 2 | The same, at the same time | 366 to 420 | | 12.3 |
 | 2 with longer windows only | Local, 6 light producers, 210,000 offered | 35 to 124 | 28 | 18 |
 | 3: windows by latency, renewal, no weight in flood control | Local, 6 light producers, 150,000 offered | 148 to 168 | 203 | 9.3 |
+| 3 | `backlog-wide`, light, 720,000 offered for 20 s, then 240,000 | 399, 409, 578, 595, 628 by 5 s | | 9.9 |
+
+In the last run the backlog was written 20 s after the burst. Its slowest records lagged by 14 s, and the last window's p99 was 281 ms. Version 3 was not run with stock clients.
 
 - **Version 1 cascaded.** A probe of one broker gains little while another broker's connection still sends tiny batches. So one failed probe made the others fail, and all backed off for a minute.
-- **The lag of single producers is explained.** An exhausted producer has a fixed number of records outstanding, so its rate is inversely proportional to the commit latency, which
+- **Why single producers lag.** An exhausted producer has a fixed number of records outstanding, so its rate is inversely proportional to the commit latency, which
   the producers with large batches raise. One had 1.8 MB/s beside others' 20 to 28. With version 2 such records still lagged by 24 s: at that latency it sends
   too few requests for a window of 128 ms. Its small requests also counted as a light producer's, so flood control paused the healthy ones.
 - **Stock producers collapse less than light ones,** probably because their sender thread is slower to take a new batch. With two cores for the clients they did not collapse at 75,000.
@@ -99,9 +102,9 @@ bench/run-target throughput --work-directory /dev/shm --set rate_per_broker=4000
 
 Five runs verified all 14.7 million records. The second run after the changes was ended by a 55 s limit while it drained.
 
-**The target is not demonstrated.** It is 95% of the highest rate under 1.5 times that load, and a p99 that returns. The highest rate was not
+**These runs did not demonstrate the target.** It is 95% of the highest rate under 1.5 times that load, and a p99 that returns. The highest rate was not
 measured on these machines; against the 600,000 of another, these runs served 85 to 96%. No run lasted until the p99 had returned. Some
-producers lagged by up to 17 s while others kept up, for an unknown reason. `bench/run-target backlog` is the longer form of this run.
+producers lagged by up to 17 s while others kept up; [Pacing](#pacing) has the probable reason. `bench/run-target backlog` is the longer form of this run.
 
 ## The highest rate of two cores
 
@@ -110,21 +113,41 @@ producers lagged by up to 17 s while others kept up, for an unknown reason. `ben
 | System | Retained per partition | Offered, thousands per second | p99 of each window, ms | Served under overload |
 |---|---|---|---|---|
 | Kafka, 45 s of warm-up | 512 MiB | 300, 420, 540, 660, 780 | 141, 178, 225, 266, 2,097 | 645 to 684 |
+| Kafka, 48 s of warm-up | 1 GiB | 210, 315, 420, 525 | 25, 51, 80, 158 | |
 | epochlog, not drained | 512 MiB | 450, 600 and more | 53 in the first | 529 to 576 |
 | Before the changes below | 1 GiB | 495, 570, 645, 720 | 40, 2,163, 6,914, 12,845 | 393 to 530 |
 | After them | 1 GiB | the same | 1,630, 1,819, 5,931, 11,403 | 415 to 584 |
 | After them, `backlog` | 1 GiB | 855 for 20 s, then 285 | 73 in the last 5 s | 500 to 614 |
 
-Kafka held 100 ms at no rate that was offered, so its highest rate is unknown. Its short retention may be the cause. It serves more than epochlog under overload.
-The first window of the fourth row is unexplained; the backlog began during the warm-up.
+Kafka's highest rate is thus 420,000, and epochlog's 495,000 in one of two runs: 1.2 times, not twice. Kafka serves more under overload.
+The first window of the run after the changes is unexplained; its backlog began during the warm-up. Served rates also rose for a minute in the run below, so 18 s of warm-up may be too short.
 
 **A saturated broker uses 1.5 of its two cores:** state thread 61 to 66%, WAL 39 to 49%, network 22 to 29%. The served rate falls by a fifth once retention
 deletes, although the maintenance thread then takes only 11 to 18%.
 
+[Variants](../experiments/backlog-collapse/README.md) then rotated three times, in this order, in phases of 2.5 s of one unverified run with 990,000 offered.
+The rate rose from 390,000 to 650,000 during the run, which favors the later rows. None was adopted.
+
+| Variant | Served, thousands per second | Cores |
+|---|---|---|
+| Default | 436, 588, 590 | 1.60 |
+| Replication window of 16 MiB, and 48 MiB for large requests | 560, 627, 631 | 1.63 |
+| The same with a window of 32 MiB | 476, 624, 666 | 1.65 |
+| A WAL write starts as soon as its frame has 1 MiB | 452, 596, 652 | 1.63 |
+| State thread pinned to one core, WAL and network to the other | 510, 653, 662 | 1.63 |
+| Pinned, with the window of 32 MiB | 540, 598, 644 | 1.74 |
+| No holes are punched in extents | 544, 635, 693 | 1.57 |
+| Without the immediate flush of peer frames | 537, 618, 572 | 1.55 |
+| Another run, `shard.count=2` | 539, 676 | 1.89 |
+| The same with the window of 32 MiB | 729, 733 | 1.92 |
+
+We had suspected that the window of 8 MiB makes the state and WAL threads alternate. Four times that window did not fill the cores. The threads wait for a core
+16 to 27% of the time while a fifth of the cores' time is idle, which points to the scheduler, but pinning did not fill them either. Two shards do.
+
 | Change | Share of a local profile before | Gain in whole runs |
 |---|---|---|
 | A peer frame of 128 KiB is flushed at once, so Netty no longer allocates, zeroes and frees chunks | 1.9% | Not resolved |
-| A waiting batch stays in its request instead of being copied | Half of the 3 KB allocated per message under a backlog | Not resolved |
+| A waiting batch stays in its request instead of being copied | An estimated 1 of the 3 KB allocated per message under a backlog | Not resolved |
 | One write of the extents' change marker per segment instead of per batch | 0.7% | Not resolved |
 
 ## Copies of a byte
