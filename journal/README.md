@@ -1,0 +1,329 @@
+# Journal
+
+Each entry describes the code at the time that it was written. The manual in `docs/` describes the present one.
+
+## Design decisions and measurements
+
+- [The append path and the flush on one core, second attempt](append-path.md)
+- [Replay, rebuild, rebalance and scrub beside live traffic](background-transfers.md)
+- [Throughput under a backlog](backlog-collapse.md)
+- [The baseline](baseline.md)
+- [The benchmark driver](benchmark-driver.md)
+- [Broker speed: what was tried after the baseline](broker-speed.md)
+- [Changed fault tests of 0.4.0](changed-tests-0.4.0.md)
+- [Changed tests](changed-tests.md)
+- [Testing stock clients](client-compatibility.md)
+- [Error codes and validation for Kafka clients](client-errors.md)
+- [Isolating clients without quotas](client-isolation.md)
+- [The client path on one core, second pass](client-path.md)
+- [Changing a running cluster](cluster-changes.md)
+- [Retries of compacted batches](compacted-retries.md)
+- [Key compaction](compaction.md)
+- [Confirmed proofs](confirmed-proofs.md)
+- [A request cannot outlive a default client's timeout](connection-expiry.md)
+- [Controller: state, registration and elections](controller-elections.md)
+- [Controller quorum on MicroRaft](controller-quorum.md)
+- [Recovering the controllers from the brokers](controller-recovery.md)
+- [What the fixes cost together](cost-of-fixes.md)
+- [The data path between client sockets and leaders](data-path.md)
+- [The lineage of a partition with an absent replica](departure-epochs.md)
+- [Audit against the dependencies](dependency-audit.md)
+- [Listeners, environment variables and the audit log](deployment-and-audit.md)
+- [Measurements of earlier builds](earlier-measurements.md)
+- [Bounding epochs and deleted topics](epoch-bounds.md)
+- [Evidence of batches that expire while damaged](evidence-repair.md)
+- [Only `cluster init` creates a cluster](explicit-cluster-creation.md)
+- [Only proof shows that a process has ended](explicit-exits.md)
+- [Failover at the full rate](failover-at-full-rate.md)
+- [Stalls of leadership changes](failover-speed.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Merging the feature branch](feature-merge.md)
+- [Pacing Fetch responses](fetch-pacing.md)
+- [A topic name never reuses an offset](first-offsets.md)
+- [Five controllers, and growing from three](five-controllers.md)
+- [Where a rack's failure spends its CPU time](fleet-profile.md)
+- [What broke at 90 and 1,000 brokers](fleet-scale.md)
+- [Forced elections: offset gaps and restoring records](forced-election.md)
+- [Group coordinator](group-coordinator.md)
+- [Guarding Kafka's group state machine, and bounding group state](group-isolation.md)
+- [The headline figures of 0.2.0](headline.md)
+- [Independent testing of 0.4.0](independent-testing-0.4.0.md)
+- [Independent testing](independent-testing.md)
+- [A reserve of inodes](inode-reserve.md)
+- [Kafka's applications, and the comparison with Kafka](kafka-applications.md)
+- [Verdicts on the limits that 0.2.0 admitted](known-limits.md)
+- [A classic member's restart takes constant time](large-groups.md)
+- [Launching local clusters](launcher.md)
+- [Leads and limits of the commands, and of scale](leads-commands.md)
+- [Leads and limits of the controllers](leads-controller.md)
+- [Leads and limits of groups and security](leads-groups.md)
+- [Leads, weakened checks and limits of replication](leads-replication.md)
+- [Leads and limits of storage and producers](leads-storage.md)
+- [Leadership by measured load](load-balance.md)
+- [Lost files, and health as progress](lost-files-and-health.md)
+- [Metadata decoder](metadata-decoder.md)
+- [Metadata distribution](metadata-distribution.md)
+- [Metadata responses after a failure](metadata-responses.md)
+- [Missing WAL files, mistaken clusters and delayed changes](missing-files-and-first-majority.md)
+- [Monitoring: consumer lag and controller health](monitoring.md)
+- [Two and four cores, and Kafka on equal cores](network-threads.md)
+- [Open seeds, and the second reading](open-seeds.md)
+- [Overload, replay and rebuild: bounded queues](overload.md)
+- [Package layout](package-layout.md)
+- [Partial failures and slow brokers](partial-failures.md)
+- [Performance of 0.1.0](performance-0.1.0.md)
+- [Placement with a bounded peer set](placement.md)
+- [Metadata refreshes and planned changes](planned-changes.md)
+- [Each producer ID has one principal](producer-id-owners.md)
+- [Producer snapshots as sorted runs, and the order of a rebuild](producer-runs.md)
+- [Deduplication by content](producer-sequences.md)
+- [Producer state: a cache of last sequences over state that is derived from the log](producer-state.md)
+- [Independent check of the promises](promise-check.md)
+- [Proofs and rollbacks](proofs-and-rollbacks.md)
+- [Protocol versions between nodes](protocol-versions.md)
+- [Range repair](range-repair.md)
+- [Record hashes of deleted batches (not built)](record-hashes-of-deleted-batches.md)
+- [Replication, WAL and flush on one core](replication-path.md)
+- [Replication protocol](replication-protocol.md)
+- [The reproductions on 0.4.0](reproductions-0.4.0.md)
+- [Retention, clocks and message checksums](retention-and-checksums.md)
+- [Stalls and waste beside retention, replays and reassignments](retention-stalls.md)
+- [The controllers own retention time and log starts](retention-time.md)
+- [The cluster runs of release 0.1.0](scale-0.1.0.md)
+- [Security](security.md)
+- [Seed campaigns during the work on 0.4.0](seed-campaigns-0.4.0.md)
+- [The server's threads, sockets and JVM options](server-runtime.md)
+- [Topic settings, defaults and protected groups](settings-and-protection.md)
+- [Evidence, placement and moves with several shards](shard-placement.md)
+- [Requests that span shards](shard-routing.md)
+- [A broker as shards in one process](shards.md)
+- [Does the simulator detect broken rules?](simulator-mutations.md)
+- [Storage layout: one WAL that is also the tail cache, and checkpoints that write segments](storage-layout.md)
+- [The manifest, and a month of data](storage-manifest.md)
+- [The test suite](test-suite.md)
+- [Tiered storage](tiered-storage.md)
+- [Faults in the merged transactions](transaction-review.md)
+- [Transactions](transactions.md)
+- [Undelete](undelete.md)
+- [Seeds and fixes of the unreleased work](unreleased-work.md)
+- [A silent broker](watchdog.md)
+- [The wide workloads beside Kafka](wide-workloads.md)
+- [Wrong answers under overload and outages](wrong-answers.md)
+
+## Bugs
+
+- [A batch was acknowledged with fewer copies than min.insync.replicas](bug-acknowledged-below-min-in-sync.md)
+- [librdkafka reported delivered records with offset -1 (L3, T1)](bug-acknowledgement-without-offset.md)
+- [One admin client conflicted with itself](bug-admin-client-conflicts-with-itself.md)
+- [Alerts missed what a restarted process had counted](bug-alert-after-restart.md)
+- [A classic group refused a supported assignor after a failover](bug-assignor-refused-after-failover.md)
+- [kafka-python's admin client failed on omitted authorized operations](bug-authorized-operations-omitted.md)
+- [Intact batches stayed unreadable after their references were lost](bug-batches-without-references.md)
+- [The billing example charged a deleted topic in place of its successor](bug-billing-charges-deleted-topic.md)
+- [The billing example failed with credentials, and behind a paused instance](bug-billing-security-and-paused-member.md)
+- [The billing example charged a recreated topic twice](bug-billing-trusts-stale-topic-id.md)
+- [A cached partition starved during another's replay](bug-cached-partition-starved.md)
+- [Cancelling a move after a recovery lowered the replication factor](bug-cancellation-after-recovery.md)
+- [Failed certificate logins were not counted, and were logged every second](bug-certificate-failures-uncounted.md)
+- [One bad block or inode stopped all checkpoints](bug-checkpoints-stuck-on-bad-block.md)
+- [A large classic group was admitted, and then never worked](bug-classic-group-admitted-beyond-limits.md)
+- [Valid `--command-config` files stopped the command](bug-command-config.md)
+- [A closed standard input or an ASCII locale corrupted what commands sent](bug-command-input.md)
+- [Missing permissions falsified or ended commands](bug-command-permissions.md)
+- [Operator commands failed if a topic was deleted meanwhile](bug-commands-fail-on-deleted-topic.md)
+- [Commands succeeded on stale metadata](bug-commands-succeed-on-stale-metadata.md)
+- [A commit for a recreated topic was lost at a lagging coordinator](bug-commit-lost-at-lagging-coordinator.md)
+- [One obsolete partition blocked a consumer's automatic commits](bug-commits-blocked-by-obsolete-partition.md)
+- [Dropping a segment failed valid batches](bug-conflict-after-segment-drop.md)
+- [`consume --max-messages` committed without a leader epoch](bug-consume-commits-without-epoch.md)
+- [`consume` crashed in its default mode](bug-consume-default-start.md)
+- [`consume --group --until-end` exited with 0 before the end](bug-consume-exits-before-end.md)
+- [`consume` printed nothing over a slow link](bug-consume-on-slow-link.md)
+- [`consume --group` committed records that it never printed](bug-consume-skips-records.md)
+- [The controller's new checks had side effects](bug-controller-check-regressions.md)
+- [A paused coordinator expired its live members](bug-coordinator-pause-expires-members.md)
+- [`start-node` in a copied directory ran on the original's data](bug-copied-cluster-directory.md)
+- [A replacement on a copied disk passed for the fencing of a running ISR](bug-copied-disk-fenced-running-isr.md)
+- [A decommission chose a dead target in a large cluster](bug-decommission-dead-target.md)
+- [A decommissioning never ended, and its moves could not be cancelled](bug-decommission-targets.md)
+- [A delayed admin request undid a later one](bug-delayed-admin-request.md)
+- [An abandoned batch was appended after its successors](bug-delayed-batch-from-left-connection.md)
+- [A delayed deletion removed the topic that the same application had recreated](bug-delayed-deletion-of-own-topic.md)
+- [An abandoned group deletion removed later commits](bug-delayed-group-deletion.md)
+- [A delayed purge deleted later records](bug-delayed-purge.md)
+- [Extents that were deleted under a running broker went unnoticed](bug-deleted-extents-unnoticed.md)
+- [A second process opened a live directory after `.lock` was deleted](bug-deleted-lock-file.md)
+- [A deleted copy of the metadata was not rewritten](bug-deleted-metadata-copy.md)
+- [DeleteTopics succeeded and deleted nothing](bug-deletion-by-stale-name.md)
+- [A deposed broker kept its clients on stale metadata](bug-deposed-broker-metadata.md)
+- [A deposed leader reported a false divergence](bug-deposed-leader-divergence.md)
+- [A cut-off leader stated an old high watermark](bug-deposed-leader-high-watermark.md)
+- [A retry failed after its batch expired with a flipped bit](bug-digest-of-corrected-batch.md)
+- [A reassignment could name a partition twice](bug-duplicate-partition-in-request.md)
+- [An elected leader cut its log at its high watermark](bug-elected-leader-cut.md)
+- [Followers that had emptied their logs were elected](bug-emptied-followers.md)
+- [Repair took an emptied replica for evidence that a batch is uncommitted](bug-emptied-replica-as-evidence.md)
+- [Equal records under a reused sequence were acknowledged and dropped (L10)](bug-equal-records-under-reused-sequence.md)
+- [A renumbered retry with a timestamp over an hour ahead was stored twice](bug-estimated-timestamp-bound-too-low.md)
+- [Compressed batches and abandoned lookups cost a broker its leaderships](bug-expensive-requests.md)
+- [A damaged batch that had already expired blocked consumers](bug-expired-damaged-batch.md)
+- [Expired records returned after a failover](bug-expired-records-return.md)
+- [A failover stalled while DNS was silent](bug-failover-without-dns.md)
+- [Fetch stated a lower high watermark after a failover](bug-fetch-high-watermark.md)
+- [`finalize-upgrade` reported a version that it had not set](bug-finalization-reports-wrong-version.md)
+- [A recovery could undo a change that the first members had acknowledged](bug-first-majority.md)
+- [A controller with a later snapshot crashed a restored leader](bug-follower-ahead-of-restored-leader.md)
+- [A forced leader that loses its copy of deleted records serves nothing (open)](bug-forced-leader-without-only-copy.md)
+- [One user could write under another's producer ID (D5)](bug-foreign-producer-id.md)
+- [TLS records sent one byte at a time ended a broker](bug-fragmented-tls-record.md)
+- [A damaged replica on a full disk never freed space](bug-full-damaged-replica.md)
+- [aiokafka did not retry the error for a full disk (N8)](bug-full-disk-error-not-retried.md)
+- [A failover uses up a full follower's reserve](bug-full-follower-reserve.md)
+- [A leader with a full disk blocked a rebuild](bug-full-leader-blocks-rebuild.md)
+- [A leader with a full disk stayed while a follower was marked slow](bug-full-leader-slow-follower.md)
+- [`GroupBehind` fired after a topic was recreated](bug-group-behind-after-recreation.md)
+- [ListGroups succeeded with groups missing](bug-group-listing-incomplete.md)
+- [One flipped bit in a handshake turned the checksums off](bug-handshake-downgrade.md)
+- [`cluster health` ignored a leader that clients could not reach](bug-health-ignores-unreachable-leader.md)
+- [`cluster health` and `await-safe-stop` reported success while writes failed](bug-health-while-writes-fail.md)
+- [A controller whose disk hung counted as healthy](bug-hung-controller-disk.md)
+- [Idle connections failed the liveness probe, or took all file descriptors](bug-idle-connections.md)
+- [An idle leader with a dead file system kept its partitions](bug-idle-leader-with-dead-file-system.md)
+- [A controller with a bad link stayed active](bug-impaired-controller-stays-active.md)
+- [A forced election still chose an incomplete offsets log](bug-incomplete-offsets-replicas.md)
+- [Producers waited for a backoff of earlier repairs](bug-inherited-repair-backoff.md)
+- [An intact member could not show that a damaged batch is uncommitted](bug-intact-member-flagged-as-lost.md)
+- [Replay dropped intact WAL frames](bug-intact-wal-frames-dropped.md)
+- [Interrupted recoveries made a returning broker halt the controllers](bug-interrupted-recoveries-halt-controllers.md)
+- [A frame of length 0 dropped the answers to earlier requests](bug-invalid-length-drops-answers.md)
+- [Java consumers stalled on a partition that had been leaderless](bug-java-consumer-stalls-without-leader.md)
+- [A jump of all clocks expired records](bug-jump-of-all-clocks.md)
+- [A kafka-python consumer that started in an outage never read](bug-kafka-python-version-probe.md)
+- [Numbered topics were refused, and equal keys stalled a broker](bug-key-collisions.md)
+- [A KIP-848 member skipped the first records of a recreated topic](bug-kip848-member-resets-after-recreation.md)
+- [Other partitions' large batches starved a replica that writes waited for](bug-large-batch-starved.md)
+- [Consumers of large records on a saturated link received nothing](bug-large-fetch-livelock.md)
+- [A rebalance of over 12,500 moves failed](bug-large-rebalance.md)
+- [Damage in an extent gave a wrong offset of the largest timestamp](bug-largest-timestamp-after-extent-damage.md)
+- [A leader that could not commit was not replaced](bug-leader-that-cannot-commit.md)
+- [A leave that is lost in a failover stalls partitions (open)](bug-leave-lost-in-failover.md)
+- [A librdkafka admin client crashes or keeps failing after a coordinator move](bug-librdkafka-admin-after-coordinator-move.md)
+- [An idempotent librdkafka producer stops with a fatal error while disks are full (open)](bug-librdkafka-cannot-reconstruct-batch.md)
+- [A librdkafka consumer never read its partitions after a coordinator move](bug-librdkafka-offset-fetch-not-retried.md)
+- [A listing of under 2 s missed groups during rapid leader changes](bug-listing-misses-unloaded-partition.md)
+- [`log dump` refused a read-only mount, or a copy without `.lock`](bug-log-dump-needs-writable-lock.md)
+- [A follower deleted records that it had to quarantine](bug-log-start-before-quarantine.md)
+- [One Fetch or Produce request ended a broker](bug-long-topic-name.md)
+- [A recovery lost a forced election, and elected its leader without an offset gap](bug-lost-forced-election.md)
+- [A pruned or lost lineage gave a wrong truncation or divergence](bug-lost-lineage.md)
+- [Trailing bytes in one manifest copy discarded the store](bug-manifest-with-trailing-bytes.md)
+- [A member skipped a recreated topic's first records, and committed its epoch](bug-member-commits-new-epoch-after-skip.md)
+- [librdkafka consumers stalled for 30 s after rapid leader changes](bug-metadata-refresh-per-partition.md)
+- [An admin client did not find a group during its migration](bug-migrating-group-not-found.md)
+- [A librdkafka group could not migrate after a static member's restart](bug-migration-refused-after-static-restart.md)
+- [The migration back to the classic protocol left no owner, or two](bug-migration-to-classic-breaks-ownership.md)
+- [A missed topic deletion kept a broker out of ISRs](bug-missed-topic-deletion.md)
+- [A missing newest WAL file passed for the end of the WAL](bug-missing-newest-wal-file.md)
+- [A missing password file replaced the authorities of a local cluster](bug-missing-password-replaces-authorities.md)
+- [Reassignments ignored the replica limit](bug-moves-above-replica-limit.md)
+- [No new broker could join after a recovery](bug-new-broker-after-recovery.md)
+- [The retry of a large batch failed if it was deleted before its checkpoint](bug-no-digest-before-extent-move.md)
+- [Damage in one expired batch stopped another producer](bug-no-digest-from-damaged-chunk.md)
+- [OffsetFetch revealed hidden topics, and flooded the log](bug-offset-fetch-reveals-topic-and-floods-log.md)
+- [No group worked once topics had reached a limit](bug-offsets-topic-at-limit.md)
+- [The earliest offset of `__consumer_offsets` decreases in a failover](bug-offsets-topic-earliest-offset-decreases.md)
+- [Repair refused the only copy of a batch](bug-only-copy-refused-after-partial-repair.md)
+- [A reassignment throttled an original replica](bug-original-replica-throttled.md)
+- [An overload of slow disks shrinks ISRs (open)](bug-overloaded-slow-disks.md)
+- [A partly stored retry was acknowledged at wrong offsets (D6)](bug-partial-retry-at-wrong-offsets.md)
+- [A position in a deleted topic survived a migration or a custom assignor's rebalance](bug-position-retained-through-migration.md)
+- [`produce` expired its own backlog](bug-produce-expires-backlog.md)
+- [kafka-ts stored the first record of a cluster twice](bug-producer-id-zero.md)
+- [A delayed purge behind another request skipped its wait](bug-purge-behind-metadata.md)
+- [A returning follower copied deleted records to quarantine](bug-quarantine-after-deletion.md)
+- [A copy to quarantine filled the disk](bug-quarantine-fills-disk.md)
+- [`quarantine list` hid a group that had read removed records](bug-quarantine-list-group.md)
+- [`quarantine list` hid a tail whose epoch was pruned](bug-quarantine-list-pruned-epoch.md)
+- [`quarantine restore` duplicated, omitted, reordered or changed records](bug-quarantine-restore.md)
+- [A disconnect drops a queued LeaveGroup](bug-queued-leave-group-dropped.md)
+- [Losing the quorum during a leader move stops writes (open)](bug-quorum-loss-in-leader-move.md)
+- [Reads stopped when no space was left](bug-reads-stop-without-free-space.md)
+- [A reassignment never completed after a brief network partition](bug-reassignment-stalls-after-deferred-removal.md)
+- [A rebalance succeeded after its moves were cancelled](bug-rebalance-succeeds-after-cancellation.md)
+- [A rebuilding replica of the offsets log lost commits after a forced election](bug-rebuilding-offsets-replica.md)
+- [A recovery dropped an acknowledged change that had followed another](bug-recovery-drops-concurrent-change.md)
+- [A recovery ended a drain and a `declare-lost`](bug-recovery-drops-drain.md)
+- [A recovery dropped a forced election that its controller still had](bug-recovery-drops-forced-election.md)
+- [A recovery election excluded the only log with acknowledged records](bug-recovery-excluded-newest-log.md)
+- [A recovery adopted old metadata, and empty nodes formed a new cluster](bug-recovery-from-lost-brokers.md)
+- [A recovery elected a broker with an old disk](bug-recovery-trusts-old-disk.md)
+- [A recreated topic inherited a committed offset](bug-recreated-topic-inherits-commit.md)
+- [A refused commit made a member skip records of another topic](bug-refusal-resets-other-topic.md)
+- [A refused commit was partly applied](bug-refused-commit-partly-applied.md)
+- [A failover widened a shared regular expression](bug-regex-widened-by-failover.md)
+- [A cut link between a coordinator and a leader stalled transactions](bug-relayed-refusal-ignored.md)
+- [A broker that was removed during its registration neither served nor stopped](bug-removed-during-registration.md)
+- [A renumbered retry was stored twice (D1, D2, D3)](bug-renumbered-retry-stored-twice.md)
+- [Brokers never learned a replaced controller's address](bug-replaced-controller-address.md)
+- [Replaced passwords worked again](bug-replaced-passwords.md)
+- [A replacement's registration passed for the fencing of a running ISR](bug-replacement-fenced-running-isr.md)
+- [A replacement's registration let the old leader state an old high watermark](bug-replacement-registration.md)
+- [An acknowledged change was executed again, after a later one](bug-replayed-change.md)
+- [`quarantine restore` succeeded before the records were quarantined](bug-restore-before-truncation.md)
+- [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
+- [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)
+- [Restored controllers acted](bug-restored-controllers-act.md)
+- [A replica with a damaged, restored extent joined the ISR](bug-restored-extent-unverified.md)
+- [A restored member made the leader cut acknowledged records](bug-restored-member-as-evidence.md)
+- [A restored replica joined the ISR without its records](bug-restored-replica-in-sync-too-early.md)
+- [Retention stops after one of two clocks was ahead](bug-retention-after-clock-error.md)
+- [Retention stopped after a jump of all clocks was corrected](bug-retention-after-corrected-jump.md)
+- [`retention.bytes` counted uncommitted batches](bug-retention-bytes-uncommitted.md)
+- [After all producer snapshots were lost, a retry was stored twice (D7)](bug-retry-after-lost-producer-snapshots.md)
+- [A clock jump let a renumbered retry be stored twice](bug-retry-duplicated-after-clock-jump.md)
+- [A transaction's batch was stored twice after its first batch had expired](bug-retry-of-deleted-transactional-batch.md)
+- [kafka-ts 1.4.0 and KafkaJS resend stored records as new ones (open)](bug-retry-under-new-identity.md)
+- [New records under a deleted batch's sequence were dropped or refused (D4)](bug-reused-sequence-of-deleted-batch.md)
+- [A rollback after a failed finalization left no active controller](bug-rollback-after-failed-finalization.md)
+- [sarama's commits were refused for leader epoch 0](bug-sarama-commits-refused-for-epoch-zero.md)
+- [A saturated link shrank ISRs](bug-saturated-link-shrinks-isr.md)
+- [`add-broker` left a secure local cluster unable to start](bug-secure-add-broker.md)
+- [A segment of another replica made consumers skip records](bug-segment-of-another-replica.md)
+- [A change with two values of one setting applied the last](bug-setting-with-two-values.md)
+- [One wrong clock expired records if two replicas shared its host](bug-shared-host-clock.md)
+- [Metadata dropped a failed broker at once](bug-shrinking-broker-list.md)
+- [Operator commands waited 20 s for each bootstrap server that was off](bug-silent-bootstrap-server.md)
+- [A failed query was reported as no slow broker](bug-slow-brokers-hidden-by-failed-query.md)
+- [A slow follower never joined the ISR under load](bug-slow-follower-never-joins.md)
+- [A second slow period kept a healthy broker out of all ISRs for a minute](bug-slow-mark-after-separate-incident.md)
+- [A deferred revocation fenced a slow KIP-848 member](bug-slow-member-fenced-by-deferred-revocation.md)
+- [After a pause, a TLS broker leaked connections and spun](bug-spin-after-pause.md)
+- [A stale extent replaced new batches after a restore](bug-stale-extent-after-restore.md)
+- [`cluster start` succeeded while a partition refused writes](bug-start-ignores-min-isr.md)
+- [A refused commit stored offset 0 below the log start](bug-start-offset-below-log-start.md)
+- [Intact disks elected no leader after one start on unmounted directories](bug-start-on-unmounted-directory.md)
+- [A static classic member's restart left partitions unassigned](bug-static-member-inherits-outdated-assignment.md)
+- [A KIP-848 member kept a regular expression that it did not use](bug-static-member-inherits-regex.md)
+- [A static member that missed a rebalance kept its position in a deleted topic](bug-static-member-misses-rebalance-after-recreation.md)
+- [A lookup by time on a hung disk stalled a consumer for 30 s](bug-time-lookup-on-hung-disk.md)
+- [A timer from before two migrations expelled a live member](bug-timer-survives-migration.md)
+- [`cluster top` stalled in an outage, and then showed no groups](bug-top-stalls-in-outage.md)
+- [A trailing comment became part of a rack's name](bug-trailing-comment-in-rack.md)
+- [A burst of read errors at start-up discarded the WAL](bug-transient-read-errors-at-start.md)
+- [Commands exited with 0 after a failed write](bug-truncated-output.md)
+- [Two logs flagged as lost keep a partition offline after a recovery (open)](bug-two-lost-logs-after-recovery.md)
+- [Two uncommitted tails looked like a lost forced election](bug-two-tails-look-like-a-forced-election.md)
+- [A KIP-848 partition had two owners](bug-unacknowledged-partition-released.md)
+- [An unassigned replica ended its broker if its log start was inside a batch](bug-unassigned-replica-log-start.md)
+- [An unassigned replica deletes a removed tail without quarantine](bug-unassigned-tail-without-lineage.md)
+- [A deleted predecessor counted as skipped sequences](bug-unlisted-predecessor-taken-for-gap.md)
+- [The deadline for an unreadable offsets log survived its repair](bug-unreadable-log-deadline-survives-repair.md)
+- [Small frames with thousands of entries stalled a broker](bug-unweighed-small-frames.md)
+- [Valid records were refused in a new producer epoch (N7)](bug-valid-records-refused-in-new-epoch.md)
+- [`cluster verify` called an empty replica identical](bug-verify-ignores-lagging-replica.md)
+- [`cluster verify` compared caches instead of files](bug-verify-read-the-cache.md)
+- [The release had the version number of its predecessor](bug-version-number.md)
+- [Waiting large batches stalled other partitions](bug-waiting-large-batches-hold-credit.md)
+- [A deleted WAL file returned with holes](bug-wal-file-recreated-with-holes.md)
+- [The watchdog kept every closed connection](bug-watchdog-keeps-connections.md)
+- [A cut-off ISR acknowledged writes after its topic was recreated, or an election forced](bug-writes-to-unfenced-isr.md)
