@@ -113,3 +113,13 @@ expiry 500 ms after an election, and then waits up to 1 s for a repair. The seed
 A later retry of such a batch still fails, which remains a known issue.
 
 The first version measured the delay from the moment at which retention was enabled, and so delayed a new `retention.bytes`; `ExpiryPacingTest` caught that.
+
+## With shards, undelete and tiered storage
+
+On 34cad19d, 18,570 seeds from 710000000 on had six failures, and none was a loss, a duplicate or a wrong answer. Each run of 1,000 seeds ended at its first failure.
+
+| Seeds | Failure |
+|---|---|
+| 710002912, 710006304, 710007896, 710016072 | A transactional batch gets `INVALID_RECORD`. Presumably the refusal of bug-retry-of-deleted-transactional-batch.md; not traced |
+| 710001792 | Consumers of a tiered topic do not reach the end in time; not diagnosed |
+| 710008258 | A producer that skips sequences has no success for 30 s, after recoveries and with three shards; not diagnosed |
