@@ -1,7 +1,7 @@
 # The baseline
 
 Tag `baseline` is commit `c956061a8b0ce6240c7fa0e220b06e78f1056e3f`, the first one that does the main job on separate
-processes while a broker is killed. Later versions are measured against it; see [performance](../docs/performance.md)
+processes while a broker is killed. Later versions are measured against it; see [performance](../docs/reference/performance.md)
 for the machine and the method.
 
 All runs: `dovecote`, three controllers, three brokers on two cores each, fsync on, no violation. Stock clients at the

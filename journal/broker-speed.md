@@ -2,7 +2,7 @@
 
 Workload: dovecote at 16,667 msg/s per broker, two cores each, light clients, unless stated. Rows marked *shared* are
 single 15 to 20 s runs on a machine that other builds loaded (load average 30 to 270). They show directions only, and
-they are why most changes below have **no isolated, repeated gain figure**. `docs/performance.md` has the repeated runs.
+they are why most changes below have **no isolated, repeated gain figure**. `docs/reference/performance.md` has the repeated runs.
 
 ## Where the baseline's time went (shared; async-profiler)
 
@@ -168,7 +168,7 @@ Reaching a quarter of Kafka's CPU time would need a fifth less, and no single fu
 
 ## Final runs at `78e7ddd`
 
-`docs/performance.md` has the tables. Details that it omits:
+`docs/reference/performance.md` has the tables. Details that it omits:
 
 - The three headline runs had windows of 138, 70, 70; 151, 79, 74; and 132, 67, 69 ms. Every second above 100 ms was among the first eight; the cause was
   not measured. `baseline` ran with its own driver and today's client JVM options. Against it, CPU per message fell by only 5%.

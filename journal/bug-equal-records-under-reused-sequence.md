@@ -11,7 +11,7 @@
 | @platformatic/kafka 1.35 | for concurrent sends, and after a failure | kept | no | up to 11 |
 | sarama | before 1.62.0, above epoch 0 | new if it rebuilds the batch | no | up to 11 |
 
-**Fix.** `RetryTimestamps` (now `ClientProfile`) collects the evidence in `docs/producers.md`. If the client has named its library, `BatchMatcher` compares timestamps.
+**Fix.** `RetryTimestamps` (now `ClientProfile`) collects the evidence in `docs/internals/producers.md`. If the client has named its library, `BatchMatcher` compares timestamps.
 That also ends its refusals of a partly equal batch, and of a newer one under a deleted batch without a digest. kafka-python's default client ID only fails the batch.
 
 | Rejected evidence | Why |

@@ -58,4 +58,4 @@ These options were compared by reading the clients' sources, without measurement
 | Refuse every client until the coordinator was asked | kafka-python 3 and aiokafka ask in sequence and stop at an error, so they would never list. Clients that may do so keep the single refusal |
 | Refuse while the coordinator is unreachable, also before finalization | No listing during a rolling upgrade |
 
-The cases above that were open are closed, except for the rows in `docs/guarantees.md`. sarama's current source does report a listing's error.
+The cases above that were open are closed, except for the rows in `docs/using/guarantees.md`. sarama's current source does report a listing's error.

@@ -7,7 +7,7 @@
 **Cause.** R3: the old leader has stopped, and the new one may write only once its start is committed.
 
 **Fix.** None. The new leader cannot tell "committed, reply lost" from "not committed", and each needs another epoch to append in;
-docs/partial-failures.md has both executions.
+docs/internals/partial-failures.md has both executions.
 
 **Test.** `PartialFailureTest.writesContinueIfTheQuorumIsLostDuringALeaderMove` is expected to fail.
 

@@ -9,7 +9,7 @@ only if the record counts matched. `SequencePolicy` appended a suspect after one
 
 **Fix.** Any record with the content and timestamp of a possible original fails the batch, every time. Deleted records are excluded only
 by their highest timestamp, which the log now stores; that part comes from unreleased work, and ends the needless failures of W1 and W3.
-`docs/producers.md` argues which batches can be originals.
+`docs/internals/producers.md` argues which batches can be originals.
 
 The first fix suspected every deleted batch of the producer's epoch. A tester (a model) showed that one oversized record then stopped a producer
 whenever another's deleted timestamp was higher. Ten later batches now show that the deleted ones were answered. Across a leader change, that
@@ -34,7 +34,7 @@ records, and expiry of single records. Without the fix, 176 of the first 1,500 s
 producers with each of the three triggers, and 91 with wrong acknowledgements. `ConflictCheck` reads the leader's uncommitted records instead of assuming that any may be
 stored, and allows for an unseen record only at an unseen offset that was free when it was sent (T4).
 
-**Cost.** Some producers fail until they are replaced; `docs/producers.md` lists them, and the simulated application replaces
+**Cost.** Some producers fail until they are replaced; `docs/internals/producers.md` lists them, and the simulated application replaces
 its producer in those cases. New records that equal
 a possible original fail. The index scan has no bound now, only the reads do. Feature version 3 stores the timestamp.
 

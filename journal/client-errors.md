@@ -3,7 +3,7 @@
 ## Problem
 
 Stock producers renumber and resend after most Produce errors, which defeats deduplication, and stock consumers skip to the
-log end after some answers. Kafka's own choice of codes is therefore unsafe for P3 and P4. `docs/clients.md` has the result.
+log end after some answers. Kafka's own choice of codes is therefore unsafe for P3 and P4. `docs/using/clients.md` has the result.
 
 ## Choices
 

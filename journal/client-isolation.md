@@ -1,7 +1,7 @@
 # Isolating clients without quotas
 
 Target: one flooding or replaying client, or 300 producers that freeze within a request, leave the others' p99 under 100 ms.
-`experiments/client-isolation/run` measures it; docs/performance.md has the commands and the current figures. Unless stated, brokers have
+`experiments/client-isolation/run` measures it; docs/reference/performance.md has the commands and the current figures. Unless stated, brokers have
 one core on an 8-core virtual machine. The speed of those drifted: the main job alone had a p99 between 83 and 215 ms.
 
 ## Before

@@ -19,7 +19,7 @@ The cost is 20 bytes per retriable batch and about 9 per record, for at most 173
 below the point. A batch of over 10,000 records keeps one digest. With the strict checks, the first 401 compacted seeds passed. The rule was not
 modelled separately, and its speed was not measured.
 
-The retriable batches follow the argument in docs/producers.md: an original is among the last five of some leader epoch. The earlier 16 headers
+The retriable batches follow the argument in docs/internals/producers.md: an original is among the last five of some leader epoch. The earlier 16 headers
 missed an original at a former leader. A flag marks them, so that a pass knows those of an idle producer without indexing it. Before, every batch of
 an idle producer left a header once others superseded it.
 

@@ -4,7 +4,7 @@
 controller: R13 needs three other reports, because it assumes that every disk was rolled back. Three controllers had the same limit with one dead.
 
 **Decision.** A disk that matches its proof files has lost nothing, unless the files are from a host that the controller has left. Every run on another host has
-passed R13, so enough peers have persisted its ID. A majority that knows no such ID confirms the proof. `docs/controller-quorum.md` has the rules.
+passed R13, so enough peers have persisted its ID. A majority that knows no such ID confirms the proof. `docs/internals/controller-quorum.md` has the rules.
 
 ## Options
 

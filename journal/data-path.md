@@ -131,7 +131,7 @@ Not tried: reading a consumer's next request only when its response is due, whic
 
 ## Final runs
 
-`ac95e98b` against 0.1.0, alternating on a machine that ran nothing else, is in `docs/performance.md`. The first window was the worst in all
+`ac95e98b` against 0.1.0, alternating on a machine that ran nothing else, is in `docs/reference/performance.md`. The first window was the worst in all
 three runs (112, 109 and 107 ms against 93, 96 and 97), although the benchmark already scrapes the metrics once during its warm-up. The host
 took 16 to 118 CPU-seconds from 0.1.0's runs and 4 to 14 from the new code's. At 2,000 msg/s the zero delay costs 511 µs per message, a whole core,
 for a p99 of 27 and 16 ms in the two windows; a small minimum commit interval has not been tried.

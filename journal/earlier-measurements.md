@@ -7,7 +7,7 @@ These passages were in the manual until 0.2.0. They describe single runs, or bui
 
 ### Cost
 
-On the [main job](../docs/performance.md) with stock clients, two cores per broker and TLS on all connections, one run had a p99 of 86 ms at 84 µs of
+On the [main job](../docs/reference/performance.md) with stock clients, two cores per broker and TLS on all connections, one run had a p99 of 86 ms at 84 µs of
 broker CPU per message. Without TLS, on another machine, its windows had 45 and 71 ms at the same CPU time. The clients share the machine
 and pay for TLS too.
 
@@ -70,10 +70,10 @@ Each row was measured on an earlier build. A change to the product shifts the sc
 
 ## Failover stalls, machine by machine
 
-Three brokers with **one core each** carried the [main job](../docs/benchmarks.md#the-main-job), 16,667 messages a second per broker, so two survivors are close to saturation. Each
+Three brokers with **one core each** carried the [main job](../docs/reference/benchmarks.md#the-main-job), 16,667 messages a second per broker, so two survivors are close to saturation. Each
 column is one run on its own virtual machine with 8 AMD EPYC cores, which also ran the controllers and all clients. Machine A was the fastest. On
 B and C, single seconds exceeded a p99 of 100 ms without a fault. One client in 29 was a stock Java client, in a separate JVM; the others were
-[light](../docs/benchmarks.md#light-clients). Every record was verified, without a violation. The brokers had higher JIT thresholds than the defaults, and so did those of the next table.
+[light](../docs/reference/benchmarks.md#light-clients). Every record was verified, without a violation. The brokers had higher JIT thresholds than the defaults, and so did those of the next table.
 
 | Longest stall in seconds: stock clients (all clients) | A | B | C |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Bounding epochs and deleted topics
 
 Three structures grew without bound. Assumed: 40,000 partitions, 1,333 replicas per broker, ten leader changes per partition and 1,000
-topic deletions a day. One run each, on a busy machine and a simulated disk; the command is in [Scale](../docs/scale.md).
+topic deletions a day. One run each, on a busy machine and a simulated disk; the command is in [Scale](../docs/reference/scale.md).
 
 | After a year | Before | After |
 |---|---|---|

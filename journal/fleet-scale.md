@@ -1,7 +1,7 @@
 # What broke at 90 and 1,000 brokers
 
 All runs were single runs on shared virtual machines; [scale-0.1.0.md](scale-0.1.0.md) has the conditions and figures of 0.1.0, and
-`docs/scale.md` those of the [last section](#twelve-and-thirty-brokers-after-010).
+`docs/reference/scale.md` those of the [last section](#twelve-and-thirty-brokers-after-010).
 
 ## The image as objects
 
@@ -128,7 +128,7 @@ Single runs of `bench/fleet/run-local` on 32 cores; each row adds to the one bef
 - With the default `fetch.max.wait.ms`, the idle consumers took two thirds of the machine, and 4,500 msg/s saturated it.
 - **A fault that hit the wrong connections.** Resetting by local port also reset client connections with the same ephemeral port, on one
   side only, and their Fetches waited 30 s. The rule now matches both ports.
-- The run with all six faults (`87ba0e3`) is in `docs/scale.md`. The three-broker script for rapid leader changes is replaced by its
+- The run with all six faults (`87ba0e3`) is in `docs/reference/scale.md`. The three-broker script for rapid leader changes is replaced by its
   `flaky-network`; that one had moved leadership four times in 1.6 s, with 3,225 elections, 1,535 truncations, a stall of 3.2 s and 105,147 verified records.
 - The runs on separate machines all preceded the discovery that a broker accepted one connection per iteration
   ([failover-speed.md](failover-speed.md)). How much of their stalls that caused is unknown.

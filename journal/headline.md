@@ -6,7 +6,7 @@
 
 One virtual machine with 32 AMD EPYC vCPUs that ran nothing else. 0.2.0 is `fb77a964` after `bin/build-jars && bin/create-aot-cache`; its `bench` and
 stock Java clients drove every run. 0.1.0 is `38ac481`, and the docs' "first working build" is `c956061`; neither has an AOT cache.
-`docs/performance.md` has the commands. These are all runs, in order. Each acknowledged 2,129,866 records and delivered 6,389,598, without a violation.
+`docs/reference/performance.md` has the commands. These are all runs, in order. Each acknowledged 2,129,866 records and delivered 6,389,598, without a violation.
 
 Latencies are end to end in ms, CPU times in µs per message, and RSS in MiB. Steal is the CPU-seconds that the host withheld during the whole run, from `/proc/stat`.
 

@@ -91,7 +91,7 @@ They judged the tests that those fixes had changed as strict as before. Earlier,
 | Restore markers and incomplete offsets logs | 1, fixed in 1e1a8e75 | 0 | Real power loss; five controllers |
 
 Another tester found nothing in 1e1a8e75. Eight of their nine runs of the inherited history checker failed, as on 0.3.2, and only for `INVALID_RECORD`. Every case
-that was examined was a repeated batch in a topic with deletion, which docs/producers.md allows and the promises of 0.2.0 did not.
+that was examined was a repeated batch in a topic with deletion, which docs/internals/producers.md allows and the promises of 0.2.0 did not.
 
 ## On 6737db46, the code of 0.3.3 without 1e1a8e75
 

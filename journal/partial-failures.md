@@ -29,7 +29,7 @@ A leader that expects to hand over no longer does that, and the same test then g
 
 ## Controller loss during a reassignment
 
-R1 and R3 forbid a fix; `docs/partial-failures.md` has the argument. Changing the assignment without a new epoch would remove two
+R1 and R3 forbid a fix; `docs/internals/partial-failures.md` has the argument. Changing the assignment without a new epoch would remove two
 of a reassignment's three windows, but changes R1 and leaves that of every leader change. Pausing reassignments while the quorum
 has no spare voter would block the replacement of a dead machine. The limit is stated, and a test bounds it.
 

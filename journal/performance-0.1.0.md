@@ -18,10 +18,10 @@ compare figures only within a table.
 | Peak RSS, MiB | 841, 853, 840 | 653, 635, 635 | 6,648, 6,657, 6,675 |
 
 epochlog's first window is always its worst, presumably because the JVMs still compile; the others have 67 to 79 ms.
-With [light clients](../docs/benchmarks.md#light-clients), short runs hold 100 ms in every window at this rate, and at no higher one that was
+With [light clients](../docs/reference/benchmarks.md#light-clients), short runs hold 100 ms in every window at this rate, and at no higher one that was
 tried: **8,333 msg/s per core**, against 1,000 for `baseline`.
 
-Part of the gain comes from the [`colocated` assignor](../docs/groups.md#assignors), which only KIP-848 groups get. With Kafka's
+Part of the gain comes from the [`colocated` assignor](../docs/using/groups.md#assignors), which only KIP-848 groups get. With Kafka's
 `uniform`, light runs at `27898c9` had a p99 of 102 to 110 instead of 70 to 72 ms, and used 69 to 74 instead of 55 to 61 µs.
 
 ## Targets
@@ -41,7 +41,7 @@ Two cores and 16,667 msg/s per broker unless stated. Each figure is one run.
 | | 0.7 s at 8,000 msg/s, against 13.4 s for Kafka | light | |
 | `kill -9`: p99 under 100 ms within 3 s | About 200 ms after 2 s; 100 ms not held within 8 s | stock | Missed |
 | Frozen broker: new leader within 1.5 s | 1.4, 1.5 and 1.7 s | stock | Met in two of three |
-| Frozen broker: 4 s at clients | 4.9 s with the [recommended settings](../docs/clients.md); 9.9 s with only their timeouts | stock | Missed |
+| Frozen broker: 4 s at clients | 4.9 s with the [recommended settings](../docs/using/clients.md); 9.9 s with only their timeouts | stock | Missed |
 | Serving within 5 s of a restart | 2.6, 2.8 and 2.8 s; in sync after 7 to 9 s | stock | Met |
 | Replay at 200 MB/s per broker, live p99 at most 100 ms | One connection: 250 MB/s, worst window 113 ms. A group of 333: 167 MB/s, 399 ms ³ | light | Missed |
 | Rebuild at 200 MB/s, live p99 at most 100 ms | 206 MB/s, and 111 to 190 ms during the copy ³ | light | Missed on latency |
@@ -51,12 +51,12 @@ Two cores and 16,667 msg/s per broker unless stated. Each figure is one run.
 
 ¹ `soak` with 120 s of retention: 91 million records verified. Other work kept the machine's remaining cores busy, and 94 of the 180 windows
 exceeded 100 ms; the run's p99 was 119 ms. Overloaded on one core, a broker reached 957 to 1,025 MiB.
-² After the [clients' warm-up](../docs/benchmarks.md#light-clients). Without it, 1,149 clients in one JVM stall themselves for 4 to 11 s.
+² After the [clients' warm-up](../docs/reference/benchmarks.md#light-clients). Without it, 1,149 clients in one JVM stall themselves for 4 to 11 s.
 ³ At `291fed7`.
 
 The journal has the commands and profiles: [steady state](broker-speed.md), [leadership changes](failover-speed.md),
-[overload, replay and rebuild](overload.md). [Scale](../docs/scale.md) has the curve from 3 to 1,000 brokers, and
-[Security](../docs/security.md#cost) the cost of TLS.
+[overload, replay and rebuild](overload.md). [Scale](../docs/reference/scale.md) has the curve from 3 to 1,000 brokers, and
+[Security](../docs/operating/security.md#cost) the cost of TLS.
 
 ## Other workloads
 
@@ -101,14 +101,14 @@ from `dd`. epochlog waits for that disk and writes small batches twice; Kafka wi
 | Write and `fdatasync` | 0.2 to 0.6 ms | A WAL commit takes 1.5 ms on average |
 
 Requests limit the broker, not bytes: 100-byte records cost as much as 1 KiB ones. A busy broker
-[answers fewer requests](../docs/clients.md#fetch-timing) with more records each, so CPU per message falls as the rate rises. Compare
+[answers fewer requests](../docs/using/clients.md#fetch-timing) with more records each, so CPU per message falls as the rate rises. Compare
 it only at equal rates.
 
 ## Method
 
 Virtual machines with 32 AMD EPYC vCPUs and one disk, JDK 25, loopback. Three brokers are pinned to their own cores; three
 controllers share the others with the clients. Settings are the defaults. Every run has a random seed and verifies every
-record, and none but the 30-minute run had a violation. [Benchmarks](../docs/benchmarks.md) defines the figures and lists Kafka's settings.
+record, and none but the 30-minute run had a violation. [Benchmarks](../docs/reference/benchmarks.md) defines the figures and lists Kafka's settings.
 
 ```sh
 bin/epochlog bench --workload bench/workloads/dovecote.properties --set duration_s=30 --broker-cpus 0-1:2-3:4-5

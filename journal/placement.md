@@ -21,7 +21,7 @@ Measured by `ReplicaPlacerTest`, with three replicas:
 
 On 84 real brokers, the bound saved 9% of the CPU per message and 85% of a failover's lookup requests, and the busiest
 successor took 39 partitions instead of 10. We expected more peers to rebuild a broker faster; they took 21 s against
-10 s, for a quarter more data. That is one run on overloaded machines (`docs/scale.md`).
+10 s, for a quarter more data. That is one run on overloaded machines (`docs/reference/scale.md`).
 
 Ties between followers are broken at random; a fixed order would repeat the same triples. The ring is computed from the
 current brokers, so after the cluster grows, old and new partitions can have different neighbors.

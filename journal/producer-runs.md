@@ -37,7 +37,7 @@ meanwhile. A state of up to 8,192 entries stays in the message and the WAL: a fi
 
 ## Measurements
 
-`docs/scale.md` has the run with 80 million. The rate stayed between 60,000 and 140,000 producers a second, depending on the
+`docs/reference/scale.md` has the run with 80 million. The rate stayed between 60,000 and 140,000 producers a second, depending on the
 machine's other load. Entries written per producer: 3.2 at 4 million, 6.1 at 16 million, 7.8 at 32 million, 9.2 at 80 million.
 
 ## Order of a rebuild
@@ -45,7 +45,7 @@ machine's other load. Entries written per producer: 3.2 at 4 million, 6.1 at 16 
 The catch-up queue was first in, first out, so all partitions finished together. A fixed number of slots would have needed rules
 for a replica that is slightly behind, for a restart, and for a partition that never catches up. Ordering by lag covers all three.
 
-| Single runs; command in `docs/storage-format.md` | Rebuild | Before the first partition rejoined | Replay |
+| Single runs; command in `docs/internals/storage-format.md` | Rebuild | Before the first partition rejoined | Replay |
 |---|---|---|---|
 | Window of 4 MiB, 2 readers | 170 MB/s, worst p99 444 ms | up to 260 MB/s | 156 MB/s |
 | Window of 8 MiB, 4 readers | 220 MB/s, worst p99 660 ms | up to 350 MB/s | 87 MB/s |

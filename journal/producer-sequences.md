@@ -15,7 +15,7 @@ sarama before 1.62.0 reuses sequences. The simulated producer never got a final 
 | Kafka's rule: an exact range among the last five, otherwise `OUT_OF_ORDER_SEQUENCE_NUMBER` | A reused range is still acknowledged and lost, and that error is fatal to librdkafka |
 | A checksum per batch in the producer entry | It covers five batches, changes the format, and differs when KafkaJS sets new timestamps or a client changes the boundaries |
 | Decode both batches into lists on the state thread, as the prototype did | One record with 20 million headers exhausts the heap, and every producer of the partition waits for the read |
-| **Stream both batches on a reader thread; only that producer waits** | Chosen. `docs/producers.md` has the table |
+| **Stream both batches on a reader thread; only that producer waits** | Chosen. `docs/internals/producers.md` has the table |
 
 ## Real clients
 

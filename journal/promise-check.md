@@ -3,7 +3,7 @@
 ## Problem
 
 The benchmark's verifier and the simulator were written together with the product, and no test on one machine can drop
-unsynced writes from a real file system. The promises ([guarantees](../docs/guarantees.md)) needed a check that shares
+unsynced writes from a real file system. The promises ([guarantees](../docs/using/guarantees.md)) needed a check that shares
 no code with them, on separate machines with real power loss.
 
 ## Method
@@ -237,7 +237,7 @@ In the first range, 99,620 seeds created an extent and 8,665 punched a hole.
 
 The failure was a defect of the simulator. Its producers now expire a batch after 20 s at the latest, as a real one does at
 its timeout; a second reader found the check as strict as before. A forced election removed a producer's records, so its next
-batches are refused until its delivery timeout, as [documented](../docs/guarantees.md#limits). `ProducerActor` expires
+batches are refused until its delivery timeout, as [documented](../docs/using/guarantees.md#limits). `ProducerActor` expires
 overdue batches with a probability of 1/8 per burst, and so without a bound. Here it first did so at 36,063 ms, and the
 check ended at 36,428 ms, before its next burst. In an experiment with certain expiry after 20 s, the producer's next
 batch was acknowledged and the seed passed. That changes a test's timing, so it needs an independent review first.
@@ -598,4 +598,4 @@ The existing tests in this table were matched by name, and not run again.
 - **EMFILE.** `prlimit --nofile=3:` on the leader for 5 s, while kcat read 7,300 records from segments. The broker logged and repeated the failed read, stayed up and
   reported no damage. kcat got every offset once, and `cluster verify` passed.
 - **Suggestions.** `segmnt.ms` gets `segment.ms`; `local.retention.m` gets none.
-- **A year of epochs** is in docs/scale.md. The run had a cache of 4 MiB and a checkpoint per MiB, so that the archive was written.
+- **A year of epochs** is in docs/reference/scale.md. The run had a cache of 4 MiB and a checkpoint per MiB, so that the archive was written.

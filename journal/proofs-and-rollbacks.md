@@ -5,7 +5,7 @@ election although both disks had dropped synced writes. A member on a block snap
 snapshots, or two old disks among five, revived ISR members. A forced election after a recovery ignored the only log with the last epoch.
 File times had been patched three times, and cannot see a block snapshot.
 
-**Decision.** Only a proof or an operator's declaration is evidence. `docs/controller.md` and `docs/metadata-recovery.md` have the rules, and
+**Decision.** Only a proof or an operator's declaration is evidence. `docs/internals/controller.md` and `docs/internals/metadata-recovery.md` have the rules, and
 `experiments/metadata-rollback` the models. This reverses the promise that two intact ISR disks elect a leader after a total outage.
 
 ## The proof

@@ -1,7 +1,7 @@
 # The cluster runs of release 0.1.0
 
 Every figure on this page is one measurement, unless it is marked as extrapolated. The clients were
-[light clients](../docs/benchmarks.md#light-clients). The cluster runs are of release 0.1.0 or earlier builds, before the present data path.
+[light clients](../docs/reference/benchmarks.md#light-clients). The cluster runs are of release 0.1.0 or earlier builds, before the present data path.
 
 The machines were AMD EPYC virtual machines with 4 cores, on shared hosts. Their speeds differ by up to a factor of 2 and
 their clocks by tens of milliseconds. Their traffic passes through single-threaded tunnels that use their own cores. Each
@@ -19,7 +19,7 @@ broker was pinned to 2 cores, and its CPU figures count its process only.
 
 ¹ An earlier build. ² 50 s, with one topic whose hottest partition carries 2,000 messages/s, and 1,500 producers.
 
-No cluster on these machines meets a p99 of 100 ms at the full rate; [Performance](../docs/performance.md) has three brokers on one
+No cluster on these machines meets a p99 of 100 ms at the full rate; [Performance](../docs/reference/performance.md) has three brokers on one
 machine. A queue in the network makes batches larger, so the CPU per message at 90 brokers would be higher on a faster one.
 
 A broker's connections to other nodes do not grow with the cluster: an idle one has about 120 open files besides its clients,
@@ -92,7 +92,7 @@ The stalls follow the Metadata responses, not the elections. A client that loses
 topics again, at 42 bytes a partition: 1.7 MB for each of these consumers. The 24 client machines each received 100 to
 260 MB/s of it and were saturated, with up to 1,300 TCP retransmission timeouts a second; the longest stalls were all on the five slowest.
 Consumers that subscribe to one topic each would need a twelfth of that (extrapolated). A broker
-[limits these responses](../docs/clients.md) to 200 MB/s.
+[limits these responses](../docs/using/clients.md) to 200 MB/s.
 
 [One machine](#one-machine) has a verified run of these failures on the current build, with `kill -9` instead of power loss.
 

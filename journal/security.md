@@ -38,7 +38,7 @@ node ID, and both sides compare it with the handshake.
 ## TLS provider
 
 Broker CPU in us per message; 2,000 msg/s per broker, 18 stock clients, alternating runs, load average about 50 on 32
-cores. docs/security.md has the command.
+cores. docs/operating/security.md has the command.
 
 | | Run 1 | Run 2 | Run 3 | Peak RSS |
 |---|---|---|---|---|

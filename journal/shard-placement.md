@@ -1,6 +1,6 @@
 # Evidence, placement and moves with several shards
 
-A broker with [shards](../docs/shards.md) has one incarnation but several stores. Each can be emptied, restored, full or offline by itself. The
+A broker with [shards](../docs/operating/shards.md) has one incarnation but several stores. Each can be emptied, restored, full or offline by itself. The
 controller's evidence (R8) assumed one disk for each broker, and nothing chose or changed a replica's shard.
 
 ## Evidence

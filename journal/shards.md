@@ -7,7 +7,7 @@ With one state thread, a six-core broker used 2.2 to 2.9 cores and one disk. At 
 ## Design
 
 A shard is the whole data path on its own `NodeRuntime`. Shard 0 calls `ControllerClient` directly, so one shard crosses no new thread.
-docs/shards.md describes the result, and shard-routing.md the client side. These decisions differ from the first plan:
+docs/operating/shards.md describes the result, and shard-routing.md the client side. These decisions differ from the first plan:
 
 | Plan | Built | Why |
 |---|---|---|

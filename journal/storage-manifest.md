@@ -65,7 +65,7 @@ The two are now exclusive, as for an emptied disk. A repair does not read quaran
 
 ## A day against a month under load
 
-`docs/storage-format.md` has the runs. The first three pairs with 1 KB batches, and those with 40 KB, predate the other changes on this page.
+`docs/internals/storage-format.md` has the runs. The first three pairs with 1 KB batches, and those with 40 KB, predate the other changes on this page.
 
 - The first three pairs all had a worse p99 with 30 days; the fourth had a better one. Windows of 5 s ranged from 131 to 823 ms, so the
   machine cannot resolve 10%. In one logged run with 30 days, the old generation outgrew its initial 144 MB on one broker, with pauses of 42 to

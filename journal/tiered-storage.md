@@ -3,7 +3,7 @@
 ## Problem
 
 At the main job's rate, 30 days are 130 TB per broker, and a rebuild takes 12 days with a replica missing. The first design had rules S1 to S17 and
-a model, `experiments/tiered-storage/tiered_storage_model.py`. [The manual](../docs/tiered-storage.md) has the rules as built. This entry records where they differ.
+a model, `experiments/tiered-storage/tiered_storage_model.py`. [The manual](../docs/operating/tiered-storage.md) has the rules as built. This entry records where they differ.
 
 ## The local start is the log's start
 

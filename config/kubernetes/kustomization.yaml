@@ -1,4 +1,4 @@
-# Five controllers and three brokers in three zones. See docs/kubernetes.md.
+# Five controllers and three brokers in three zones. See docs/operating/kubernetes.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [network.yaml, controllers.yaml, brokers.yaml]
@@ -14,5 +14,5 @@ configMapGenerator:
       - EPOCHLOG_CONFIG_LISTEN_HOST=0.0.0.0
       - EPOCHLOG_CONFIG_PEER_PORT=9093
       - EPOCHLOG_CONFIG_LOG_FORMAT=json
-      # Only the policy in network.yaml protects the ports. docs/security.md says how to turn on TLS.
+      # Only the policy in network.yaml protects the ports. docs/operating/security.md says how to turn on TLS.
       - EPOCHLOG_CONFIG_ALLOW_UNAUTHENTICATED=true

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The model of tiered_storage_model.py with the rules as built (docs/tiered-storage.md). Usage is the same.
+"""The model of tiered_storage_model.py with the rules as built (docs/operating/tiered-storage.md). Usage is the same.
 
 A commit marker in the bucket replaces the backup, and a recovery can lose any pointers, stable or not. Only leaders decide
 drops and deletions, and followers copy their local start. Not modelled, in addition: the restore of a cluster.

@@ -12,7 +12,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** Any version of kafka-clients, with the settings of docs/clients.md. ClientProgram describes the interface. */
+/** Any version of kafka-clients, with the settings of docs/using/clients.md. ClientProgram describes the interface. */
 public final class JavaClient {
     public static void main(String[] arguments) throws IOException {
         Properties release = new Properties();

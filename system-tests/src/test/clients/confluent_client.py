@@ -1,4 +1,4 @@
-"""confluent-kafka with the settings of docs/clients.md. ClientProgram describes the interface."""
+"""confluent-kafka with the settings of docs/using/clients.md. ClientProgram describes the interface."""
 
 import sys
 

@@ -1,4 +1,4 @@
-"""kafka-python with the settings of docs/clients.md. ClientProgram describes the interface."""
+"""kafka-python with the settings of docs/using/clients.md. ClientProgram describes the interface."""
 
 import sys
 

@@ -1,4 +1,4 @@
-// KafkaJS with the settings of docs/clients.md. ClientProgram describes the interface.
+// KafkaJS with the settings of docs/using/clients.md. ClientProgram describes the interface.
 const readline = require('node:readline')
 const { Kafka, Partitioners, logLevel } = require('kafkajs')
 
@@ -11,7 +11,7 @@ const kafka = new Kafka({
   logCreator: () => ({ log }) => console.error(JSON.stringify(log)),
 })
 
-// Each send() names one partition, and a partition has one send() in progress. docs/clients.md says why.
+// Each send() names one partition, and a partition has one send() in progress. docs/using/clients.md says why.
 async function produceLines() {
   const admin = kafka.admin()
   const partitionMetadata = (await admin.fetchTopicMetadata({ topics: [topic] })).topics[0].partitions

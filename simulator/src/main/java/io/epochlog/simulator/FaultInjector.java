@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Draws faults and repairs them after a random time. It stays inside the fault model of docs/guarantees.md: among the
+ * Draws faults and repairs them after a random time. It stays inside the fault model of docs/using/guarantees.md: among the
  * brokers, and among the controllers, one node at a time loses synced data. The exceptions are {@link #emptyTwoDisks} and
  * {@link UndetectedRollbacks}.
  */

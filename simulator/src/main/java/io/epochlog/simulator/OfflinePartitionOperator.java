@@ -66,7 +66,7 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                         .recordEvent(partitionId, "forced election of an offline partition: " + reply));
     }
 
-    /** The case of docs/metadata-recovery.md: two logs share a record at the end offset of the one with the only highest epoch. */
+    /** The case of docs/internals/metadata-recovery.md: two logs share a record at the end offset of the one with the only highest epoch. */
     private static boolean areLogsAmbiguous(PartitionState state, List<PartitionLog> logs) {
         if (logs.size() != state.replicas().size()) {
             return false;

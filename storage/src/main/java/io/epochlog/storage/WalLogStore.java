@@ -66,7 +66,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link LogStore} of a shard. Every change goes to one WAL through the tail cache; checkpoints move batches to
- * per-partition segments. Confined to the state thread once it is open. See docs/storage-format.md.
+ * per-partition segments. Confined to the state thread once it is open. See docs/internals/storage-format.md.
  */
 public final class WalLogStore implements LogStore {
     private static final Logger LOG = LoggerFactory.getLogger(WalLogStore.class);

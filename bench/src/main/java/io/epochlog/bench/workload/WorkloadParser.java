@@ -24,7 +24,7 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and validates the workload format that docs/benchmarks.md describes. */
+/** Reads and validates the workload format that docs/reference/benchmarks.md describes. */
 public final class WorkloadParser {
     private static final int MAX_FILE_SIZE = 1 << 20;
     private static final int MAX_COUNT = 10_000_000;

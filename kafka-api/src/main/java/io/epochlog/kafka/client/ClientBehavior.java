@@ -15,7 +15,7 @@ public enum ClientBehavior {
     RETRIES_IN_ORDER,
     /** Writes to topics that it names itself, and reports no failure while they do not exist. */
     NEEDS_TOPIC_CREATION,
-    /** Reuses sequences, and keeps the timestamps of every retry. docs/producers.md has the rules. */
+    /** Reuses sequences, and keeps the timestamps of every retry. docs/internals/producers.md has the rules. */
     KEEPS_TIMESTAMPS,
     /** Like {@link #KEEPS_TIMESTAMPS}, by a client ID, which any application can choose. */
     PRESUMABLY_KEEPS_TIMESTAMPS,

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** The decision table of docs/producers.md, and clients' request patterns. */
+/** The decision table of docs/internals/producers.md, and clients' request patterns. */
 class ProducerSequenceTest extends ProducerSequenceFixture {
     @Test
     void appendsEqualContentUnderNextSequence() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P4: decides what one leader does with a producer's batch. Sequences alone prove no duplicate, because after an error
- * clients reuse, skip and renumber them. docs/producers.md has these rules as a table. Confined to the state thread.
+ * clients reuse, skip and renumber them. docs/internals/producers.md has these rules as a table. Confined to the state thread.
  */
 final class SequencePolicy {
     /** Java splits a batch after MESSAGE_TOO_LARGE, and does so forever if that leaves it unchanged. */

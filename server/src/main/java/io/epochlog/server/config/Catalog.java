@@ -28,7 +28,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Every configuration key. A test keeps docs/configuration.md equal to {@link #formatTable}. */
+/** Every configuration key. A test keeps docs/reference/configuration.md equal to {@link #formatTable}. */
 public final class Catalog {
     private static final long KIB = 1024;
     private static final long MIB = 1024 * KIB;
@@ -49,7 +49,7 @@ public final class Catalog {
             "shard.count",
             createRange("shards", 1, BrokerProfile.MAX_SHARD_COUNT).allowAuto(),
             "auto",
-            "Each shard has its own thread, write-ahead log and cache; see shards.md. auto is one for each directory, and at least as many as exist.");
+            "Each shard has its own thread, write-ahead log and cache; see docs/operating/shards.md. auto is one for each directory, and at least as many as exist.");
     public static final Setting<Optional<String>> PROOF_DIRECTORY = define(
             "proof.directory",
             ValueType.PATH.allowAuto(),

@@ -138,8 +138,9 @@ class NodeConfigTest {
     void manualListsEverySetting() throws IOException {
         Path expectedTable = Files.writeString(Path.of("target/configuration-table.md"), Catalog.formatTable());
 
-        assertThat(Files.readString(Path.of("../docs/configuration.md")))
-                .withFailMessage("docs/configuration.md must end with the table in %s", expectedTable.toAbsolutePath())
+        assertThat(Files.readString(Path.of("../docs/reference/configuration.md")))
+                .withFailMessage(
+                        "docs/reference/configuration.md must end with the table in %s", expectedTable.toAbsolutePath())
                 .endsWith(Catalog.formatTable());
     }
 

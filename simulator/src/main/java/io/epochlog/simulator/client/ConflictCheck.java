@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * P4: decides whether INVALID_RECORD is a correct answer to a batch of one producer ID. Each accepted case is a row of
- * the table in docs/producers.md, and needs its cause both in what the producer sent and in what the log holds.
+ * the table in docs/internals/producers.md, and needs its cause both in what the producer sent and in what the log holds.
  */
 final class ConflictCheck {
     private static final int DESCRIBED_BATCH_COUNT = 24;

@@ -43,7 +43,7 @@ public final class ProducerActor extends ClientActor {
     /** The timeout of a producer that expires single records. */
     private static final long SHORT_DELIVERY_TIMEOUT_MS = 1_000;
 
-    /** After this many consecutive failures, an application follows docs/producers.md and replaces its producer. */
+    /** After this many consecutive failures, an application follows docs/internals/producers.md and replaces its producer. */
     private static final int RESTART_FAILURE_COUNT = 10;
 
     /** A real client expires a batch for certain, so the random expiry has this bound. */
@@ -245,7 +245,7 @@ public final class ProducerActor extends ClientActor {
         }
     }
 
-    /** Returns whether docs/producers.md lists the case as one in which the log can lack the evidence for any batch. */
+    /** Returns whether docs/internals/producers.md lists the case as one in which the log can lack the evidence for any batch. */
     private boolean mayFailUntilRestart(PendingBatch failed) {
         return conflicts.needsDeletedRecords(failed.numbering)
                 && (!startedAtVersion3 || behavior.timestamps() != ProducerBehavior.Timestamps.ASCENDING);

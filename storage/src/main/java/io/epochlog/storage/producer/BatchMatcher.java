@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Derives the {@link BatchMatch} of a received batch from its producer's batches, which it is given newest first. It
  * decodes records, so it runs on a reader thread; one thread uses it at a time.
  *
- * <p>The result is {@code Stored} or {@code Absent} only on proof. docs/producers.md argues which batches can be the original of
+ * <p>The result is {@code Stored} or {@code Absent} only on proof. docs/internals/producers.md argues which batches can be the original of
  * a renumbered one.
  */
 public final class BatchMatcher {

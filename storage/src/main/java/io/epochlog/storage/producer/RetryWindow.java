@@ -2,7 +2,7 @@ package io.epochlog.storage.producer;
 
 /**
  * Selects the batches that one producer may still send again, and of which compaction therefore keeps evidence. It is given the
- * producer's batches newest first. docs/producers.md argues which batches can be the original of a retry.
+ * producer's batches newest first. docs/internals/producers.md argues which batches can be the original of a retry.
  */
 public final class RetryWindow {
     /** A client has five batches in flight, but four more can succeed each time that the retry of the first fails. */

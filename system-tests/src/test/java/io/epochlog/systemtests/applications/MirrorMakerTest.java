@@ -63,7 +63,7 @@ class MirrorMakerTest {
         }
     }
 
-    /** The steps of docs/migration.md. */
+    /** The steps of docs/using/migration.md. */
     @Test
     void migratesRecordsSettingsAndConsumerOffsets() throws Exception {
         StockClients target = fixture.getClients();

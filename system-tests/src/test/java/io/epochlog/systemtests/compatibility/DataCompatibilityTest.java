@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * This version reads the data directories of every release. If a change fails this test, add a reader for the old
- * format; never rewrite a released archive. docs/storage-format.md has the command that adds one.
+ * format; never rewrite a released archive. docs/internals/storage-format.md has the command that adds one.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DataCompatibilityTest {

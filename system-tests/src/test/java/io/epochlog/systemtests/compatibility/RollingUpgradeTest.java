@@ -38,7 +38,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The upgrade procedure of docs/installation.md, from each real earlier release and under verified load. */
+/** The upgrade procedure of docs/operating/installation.md, from each real earlier release and under verified load. */
 @Tag("long")
 @Tag("timed")
 @EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_1_VARIABLE, matches = ".+")

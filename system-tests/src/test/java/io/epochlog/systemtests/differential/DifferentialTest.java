@@ -37,7 +37,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Sends the requests in src/test/requests to Apache Kafka and to epochlog, in every advertised version, and compares
- * every field of the responses. docs/testing.md has the scripts' syntax.
+ * every field of the responses. docs/internals/testing.md has the scripts' syntax.
  */
 @Tag("long")
 class DifferentialTest {
@@ -108,11 +108,11 @@ class DifferentialTest {
         }
 
         IntendedDifferences intended = new IntendedDifferences(
-                Files.readString(Installation.getHomeDirectory().resolve("docs/kafka-differences.md")));
+                Files.readString(Installation.getHomeDirectory().resolve("docs/reference/kafka-differences.md")));
         SoftAssertions.assertSoftly(softly -> {
             softly.assertThat(testedApis).as("APIs with a case").containsAll(advertisedApis.keySet());
             softly.assertThat(String.join("\n", formatDifferences(difference -> !intended.matchDifference(difference))))
-                    .as("differences that docs/kafka-differences.md does not list")
+                    .as("differences that docs/reference/kafka-differences.md does not list")
                     .isEmpty();
             softly.assertThat(intended.listUnmatchedPatterns())
                     .as("listed differences that did not occur")

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** The patterns in the last column of the tables of docs/kafka-differences.md, in which {@code *} matches any text. */
+/** The patterns in the last column of the tables of docs/reference/kafka-differences.md, in which {@code *} matches any text. */
 final class IntendedDifferences {
     private static final Pattern CODE_SPAN = Pattern.compile("`([^`]+)`");
 

@@ -47,7 +47,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class VerifiedLoad implements AutoCloseable {
     public static final Duration STALL_LIMIT = Duration.ofSeconds(5);
 
-    /** The timeouts that docs/clients.md publishes. */
+    /** The timeouts that docs/using/clients.md publishes. */
     public static final Map<String, String> CLIENT_TIMEOUTS =
             Map.of("request.timeout.ms", "2000", "socket.connection.setup.timeout.ms", "2000");
 

@@ -1,6 +1,6 @@
 package io.epochlog.systemtests.history;
 
-/** A kind of promise violation that a history can show. docs/guarantees.md states the promises. */
+/** A kind of promise violation that a history can show. docs/using/guarantees.md states the promises. */
 enum Violation {
     /** P1: an acknowledged record is not in the final log. */
     LOST_RECORD,
