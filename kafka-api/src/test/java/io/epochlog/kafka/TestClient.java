@@ -2,6 +2,7 @@ package io.epochlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
 import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.connection.InProcessConnection;
@@ -10,12 +11,14 @@ import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
 import io.epochlog.wire.EncodedRequest;
 import io.epochlog.wire.ResponseDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -27,17 +30,23 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that exchanges serialized frames with a broker, and checks their size and order. */
-public final class TestClient extends InProcessConnection {
-    private static final long TIMEOUT_MS = 40_000;
+/**
+ * A connection that exchanges serialized frames with a simulated broker, and checks their size and order. The simulator's scenarios
+ * use it too, through this module's test jar.
+ */
+public class TestClient extends InProcessConnection {
     private static final String CLIENT_ID = "test";
 
     private final Simulation simulation;
+    private final long timeoutMs;
     private final @Nullable ClientListener listener;
     private final ArrayDeque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
     private int nextCorrelationId;
     private int sentFrameCount;
+
+    public String clientId = CLIENT_ID;
+
     /** Runs after each response has arrived. */
     public Runnable responseListener = () -> {};
 
@@ -55,11 +64,18 @@ public final class TestClient extends InProcessConnection {
     public boolean closed;
     public boolean readingPaused;
 
-    TestClient(Simulation simulation, TestCluster.Broker broker, @Nullable ClientListener listener) {
-        super(broker.runtime().loop());
+    @SuppressWarnings("this-escape") // The session calls only findListener and the like, whose fields are set.
+    protected TestClient(
+            Simulation simulation,
+            long timeoutMs,
+            EventLoop loop,
+            Function<ClientConnection, ClientSession> acceptor,
+            @Nullable ClientListener listener) {
+        super(loop);
         this.listener = listener;
         this.simulation = simulation;
-        openSession(broker.api()::openSession);
+        this.timeoutMs = timeoutMs;
+        openSession(acceptor);
     }
 
     public static ByteBuffer encodeRequest(ApiMessage request, int version, int correlationId) {
@@ -72,7 +88,7 @@ public final class TestClient extends InProcessConnection {
         if (sentFrameCount++ % 3 == 0) {
             submitDecodedRequest(frame);
         } else {
-            submitInput(_ -> inPlaceCount += handleRequest(frame) ? 1 : 0);
+            sendFrameInPlace(frame);
         }
     }
 
@@ -90,17 +106,38 @@ public final class TestClient extends InProcessConnection {
     }
 
     public void sendRequest(ApiMessage request, int version) {
-        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, CLIENT_ID, nextCorrelationId++);
-        if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
-            decoders.addLast(encoded.decoder());
-        }
-        sendFrame(encoded.payload());
+        sendFrame(encodeNextRequest(request, version));
+    }
+
+    /** Like {@link #sendRequest}, from a read buffer that is overwritten afterwards. */
+    public void sendInPlace(ApiMessage request, int version) {
+        sendFrameInPlace(encodeNextRequest(request, version));
+    }
+
+    /** Only {@link #callOperator} decodes the response, so no later one can be received. */
+    public void sendOperatorRequest(OperatorRequest request) {
+        sendFrame(OperatorProtocol.encodeRequest(request, clientId, nextCorrelationId++));
+    }
+
+    /** Waits for a response or for the connection's end, and returns whether there is a response. */
+    public boolean awaitResponse() {
+        simulation.runUntil(() -> hasResponse() || isClosed(), timeoutMs);
+        return hasResponse();
+    }
+
+    public boolean hasResponse() {
+        return !responses.isEmpty();
+    }
+
+    public boolean isClosed() {
+        return closed;
     }
 
     /** Returns the next response from its correlation ID on. */
     public ByteBuffer receiveFrame() {
-        simulation.runUntil(() -> !responses.isEmpty() || closed, TIMEOUT_MS);
-        assertThat(responses).as("responses before the connection closed").isNotEmpty();
+        assertThat(awaitResponse())
+                .as("a response before the connection closed")
+                .isTrue();
         return responses.removeFirst();
     }
 
@@ -114,12 +151,17 @@ public final class TestClient extends InProcessConnection {
         return receiveResponse(type);
     }
 
-    public OperatorResponse callOperator(OperatorRequest request) {
-        sendFrame(OperatorProtocol.encodeRequest(request, CLIENT_ID, 77));
-        return OperatorProtocol.decodeResponse(receiveFrame(), 77);
+    public ApiMessage callApi(ApiMessage request, int version) {
+        sendRequest(request, version);
+        return receiveResponse(ApiMessage.class);
     }
 
-    public PartitionProduceResponse receiveProduceResult() {
+    public OperatorResponse callOperator(OperatorRequest request) {
+        sendOperatorRequest(request);
+        return OperatorProtocol.decodeResponse(receiveFrame(), nextCorrelationId - 1);
+    }
+
+    public PartitionProduceResponse receiveProduceResponse() {
         return receiveResponse(ProduceResponseData.class)
                 .responses()
                 .iterator()
@@ -130,7 +172,7 @@ public final class TestClient extends InProcessConnection {
 
     public PartitionProduceResponse produceBatch(Topic topic, int index, MemoryRecords batch) {
         sendRequest(Requests.createProduce(topic, index, batch));
-        return receiveProduceResult();
+        return receiveProduceResponse();
     }
 
     /** Appends one-record batches with the given sequences, and requires success. */
@@ -212,5 +254,17 @@ public final class TestClient extends InProcessConnection {
     public void close() {
         submitInput(_ -> closed = true);
         super.close();
+    }
+
+    private void sendFrameInPlace(ByteBuffer frame) {
+        submitInput(_ -> inPlaceCount += handleRequest(frame) ? 1 : 0);
+    }
+
+    private ByteBuffer encodeNextRequest(ApiMessage request, int version) {
+        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, clientId, nextCorrelationId++);
+        if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
+            decoders.addLast(encoded.decoder());
+        }
+        return encoded.payload();
     }
 }

@@ -26,9 +26,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Three brokers with the production storage, replication and Kafka API on simulated disks and links. */
 public final class TestCluster {
+    private static final long CLIENT_TIMEOUT_MS = 40_000;
+
     public final Simulation simulation = new Simulation(1);
     public final ApiController controller = new ApiController(simulation);
     /** Group requests, which the test answers. */
@@ -67,11 +70,11 @@ public final class TestCluster {
     }
 
     public TestClient connectClient(int brokerId) {
-        return new TestClient(simulation, getBroker(brokerId), null);
+        return connectClient(getBroker(brokerId), null);
     }
 
     public TestClient connectClient(int brokerId, String listenerName) {
-        return new TestClient(simulation, getBroker(brokerId), new ClientListener(listenerName, true, List.of()));
+        return connectClient(getBroker(brokerId), new ClientListener(listenerName, true, List.of()));
     }
 
     public Topic createTopic(String name, int partitionCount) {
@@ -116,6 +119,11 @@ public final class TestCluster {
 
     public long getCount(int brokerId, String metricName) {
         return simulation.getNode(brokerId).getMetrics().getCount(metricName);
+    }
+
+    private TestClient connectClient(Broker broker, @Nullable ClientListener listener) {
+        return new TestClient(
+                simulation, CLIENT_TIMEOUT_MS, broker.runtime().loop(), broker.api()::openSession, listener);
     }
 
     private void awaitLeader(Topic topic, int index, int brokerId) {

@@ -26,7 +26,7 @@ class LegacyErrorsTest {
 
         client.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(1, 1, 10)), version);
 
-        assertThat(client.receiveProduceResult().errorCode()).isEqualTo(expectedError.code());
+        assertThat(client.receiveProduceResponse().errorCode()).isEqualTo(expectedError.code());
     }
 
     @ParameterizedTest

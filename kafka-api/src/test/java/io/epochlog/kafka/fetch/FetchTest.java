@@ -93,7 +93,7 @@ class FetchTest {
         consumer.sendRequest(Requests.createFetch(topic, Requests.createPosition(0, 0)));
         cluster.simulation.runForMs(50);
         cluster.simulation.getNetwork().unblockAllLinks();
-        producer.receiveProduceResult();
+        producer.receiveProduceResponse();
         long commitMs = cluster.simulation.getNowMs();
         assertThat(Requests.listOffsets(consumer.receiveFetchResults().getFirst()))
                 .containsExactly(0L);

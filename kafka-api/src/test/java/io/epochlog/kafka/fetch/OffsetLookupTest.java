@@ -117,7 +117,7 @@ class OffsetLookupTest {
         client.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(6, 4, 10)));
         cluster.simulation.runUntil(() -> cluster.findLog(topic, 0, 2).getLogEndOffset() == 10, 100);
         cluster.simulation.getNetwork().blockLink(1, 2);
-        assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(6);
+        assertThat(client.receiveProduceResponse().baseOffset()).isEqualTo(6);
         cluster.partitionBroker(2);
         cluster.controller.electLeader(topic, 0, 2);
         cluster.simulation.runForMs(20);

@@ -121,7 +121,7 @@ class AcknowledgementDelayTest {
         }
 
         private void receiveResponse() {
-            var result = client.receiveProduceResult();
+            var result = client.receiveProduceResponse();
             assertThat(result.errorCode()).isEqualTo(Errors.NONE.code());
             assertThat(result.baseOffset()).isEqualTo(nextOffset++);
             writeTimesNanos.add(cluster.simulation.getNowNanos());

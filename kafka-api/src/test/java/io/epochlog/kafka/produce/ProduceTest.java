@@ -49,7 +49,7 @@ class ProduceTest {
                     Requests.createProduce(topic, 0, Requests.createBatch(sequence, 1, 10))
                             .setAcks((short) 1),
                     version);
-            assertThat(client.receiveProduceResult().baseOffset()).isEqualTo(sequence++);
+            assertThat(client.receiveProduceResponse().baseOffset()).isEqualTo(sequence++);
             assertThat(cluster.findLog(topic, 0, 3).getDurablePosition().offset())
                     .isEqualTo(sequence);
         }
@@ -121,7 +121,7 @@ class ProduceTest {
                 .containsExactly(3, 2);
         assertThat(response.nodeEndpoints().find(3).host()).isEqualTo("broker3");
         client.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)), 7);
-        assertError(client.receiveProduceResult(), Errors.NOT_LEADER_OR_FOLLOWER);
+        assertError(client.receiveProduceResponse(), Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Test
@@ -182,7 +182,7 @@ class ProduceTest {
         assertError(client.produceBatch(topic, -1, Requests.createBatch(0, 1, 10)), Errors.NOT_LEADER_OR_FOLLOWER);
         client.sendRequest(
                 Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)).setAcks((short) 2));
-        assertError(client.receiveProduceResult(), Errors.INVALID_REQUIRED_ACKS);
+        assertError(client.receiveProduceResponse(), Errors.INVALID_REQUIRED_ACKS);
         assertError(
                 client.produceBatch(
                         topic,

@@ -205,7 +205,7 @@ class ProducerIdOwnershipTest {
                 0,
                 MemoryRecords.withIdempotentRecords(
                         Compression.NONE, producerId, (short) producerEpoch, 0, new SimpleRecord(1, new byte[1]))));
-        return Errors.forCode(client.receiveProduceResult().errorCode());
+        return Errors.forCode(client.receiveProduceResponse().errorCode());
     }
 
     private TestClient connectClient(int brokerId, String subject) {

@@ -69,7 +69,7 @@ abstract class ProducerSequenceFixture {
 
     /** Returns the offset, or the name of the error. */
     String receiveResult() {
-        PartitionProduceResponse result = client.receiveProduceResult();
+        PartitionProduceResponse result = client.receiveProduceResponse();
         return result.errorCode() == 0
                 ? "" + result.baseOffset()
                 : Errors.forCode(result.errorCode()).name();

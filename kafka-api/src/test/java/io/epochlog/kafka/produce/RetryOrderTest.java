@@ -64,7 +64,7 @@ class RetryOrderTest extends ProducerSequenceFixture {
         TestClient firstClient = client;
         moveLeader(2);
         firstClient.sendRequest(Requests.createProduce(topic, 0, createBatch(0, 0, values.substring(0, 1))));
-        assertThat(firstClient.receiveProduceResult().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(firstClient.receiveProduceResponse().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         assertThat(producePipelined(0, values)).startsWith("0");
         moveLeader(1);
         client = firstClient;

@@ -36,7 +36,7 @@ class SlowValidationTest {
         }
 
         for (int offset = 1; offset <= 6; offset++) {
-            assertThat(producer.receiveProduceResult().baseOffset()).isEqualTo(offset);
+            assertThat(producer.receiveProduceResponse().baseOffset()).isEqualTo(offset);
         }
         assertThat(producer.inPlaceCount).isZero();
     }

@@ -38,7 +38,7 @@ class FloodControlTest {
         assertThat(countRequests(500, this::sendLargeBatch) * VALUE_BYTES).isBetween(2_400_000, 2_600_000);
 
         for (int offset = 0; offset < heavySequence; offset++) {
-            assertThat(heavy.receiveProduceResult().baseOffset()).isEqualTo(offset);
+            assertThat(heavy.receiveProduceResponse().baseOffset()).isEqualTo(offset);
         }
     }
 

@@ -61,7 +61,7 @@ class MemoryBudgetTest {
         assertThat(admittedClients).containsExactly(first);
 
         cluster.simulation.getNetwork().unblockAllLinks();
-        first.receiveProduceResult();
+        first.receiveProduceResponse();
         assertThat(admittedClients).containsExactly(first, second);
     }
 

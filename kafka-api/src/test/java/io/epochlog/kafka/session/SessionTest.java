@@ -70,7 +70,7 @@ class SessionTest {
         assertThat(client.readingPaused).isTrue();
         cluster.simulation.getNetwork().unblockAllLinks();
         assertThat(IntStream.range(0, 4)
-                        .mapToLong(_ -> client.receiveProduceResult().baseOffset()))
+                        .mapToLong(_ -> client.receiveProduceResponse().baseOffset()))
                 .containsExactly(0L, 1L, 2L, -1L);
         assertThat(client.readingPaused).isFalse();
     }
@@ -133,7 +133,7 @@ class SessionTest {
         client.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)));
         client.sendFrame(ByteBuffer.wrap(java.util.HexFormat.of().parseHex(frameHex)));
         client.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(1, 1, 10)));
-        assertThat(client.receiveProduceResult().baseOffset()).isZero();
+        assertThat(client.receiveProduceResponse().baseOffset()).isZero();
         cluster.simulation.runUntil(() -> client.closed, 100);
         assertThat(cluster.getCount(1, "kafka_bad_requests_total")).isOne();
         assertThat(cluster.findLog(topic, 0, 1).getLogEndOffset()).isOne();

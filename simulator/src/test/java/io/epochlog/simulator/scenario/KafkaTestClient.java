@@ -1,21 +1,13 @@
 package io.epochlog.simulator.scenario;
 
+import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientSession;
-import io.epochlog.kafka.connection.InProcessConnection;
-import io.epochlog.kafka.connection.ResponseFrame;
-import io.epochlog.kafka.operator.OperatorProtocol;
-import io.epochlog.kafka.operator.OperatorRequest;
-import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
-import io.epochlog.wire.EncodedRequest;
-import io.epochlog.wire.ResponseDecoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -49,22 +41,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** One connection in Kafka's wire format, without retries. A result is a short text: a value or an error's name. */
-final class KafkaTestClient extends InProcessConnection {
+/** The requests for the scenarios' topic and group, without retries. A result is a short text: a value or an error's name. */
+final class KafkaTestClient extends TestClient {
     static final String DISCONNECTED = "disconnected";
     private static final String GROUP_ID = "billing";
 
-    private final Simulation simulation;
-    private final Deque<ResponseDecoder> decoders = new ArrayDeque<>();
-    private final Deque<ByteBuffer> responses = new ArrayDeque<>();
-    String clientId = "scenario";
-    boolean readingPaused;
-    private int nextCorrelationId;
-
     KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
-        super(loop);
-        this.simulation = simulation;
-        openSession(acceptor);
+        super(simulation, Scenario.TIMEOUT_MS, loop, acceptor, null);
+        clientId = "scenario";
     }
 
     /** Creates a batch whose records have the IDs that the promise checkers expect, and the timestamp 0. */
@@ -79,11 +63,15 @@ final class KafkaTestClient extends InProcessConnection {
         return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, firstSequence, records);
     }
 
-    boolean hasResponse() {
-        return !responses.isEmpty();
+    /** A scenario selects the other path with {@link #sendInPlace}. */
+    @Override
+    public void sendFrame(ByteBuffer frame) {
+        submitDecodedRequest(frame);
     }
 
-    boolean isClosed() {
+    /** True from the broker's decision on, since scenarios measure when it closes a connection. */
+    @Override
+    public boolean isClosed() {
         return isClosing();
     }
 
@@ -271,68 +259,14 @@ final class KafkaTestClient extends InProcessConnection {
         });
     }
 
-    @Override
-    public void send(ResponseFrame frame) {
-
-        responses.add(serializeResponse(frame));
-    }
-
-    @Override
-    public void setReadingPaused(boolean paused) {
-        readingPaused = paused;
-    }
-
-    void setUnsentBytes(long sizeBytes) {
-        submitInput(session -> session.handleUnsentBytes(sizeBytes));
-    }
-
     void sendSoftwareName(String softwareName) {
         sendRequest(
                 new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"), 3);
         receiveResult(ApiMessage.class, _ -> "");
     }
 
-    ApiMessage callApi(ApiMessage request, int version) {
-        sendRequest(request, version);
-        return receiveResponse(ApiMessage.class);
-    }
-
-    <T extends ApiMessage> T receiveResponse(Class<T> type) {
-        simulation.runUntil(this::hasResponse, Scenario.TIMEOUT_MS);
-        return type.cast(decoders.removeFirst().decodeResponse(responses.removeFirst()));
-    }
-
-    OperatorResponse callOperator(OperatorRequest request) {
-        sendOperatorRequest(request);
-        simulation.runUntil(this::hasResponse, Scenario.TIMEOUT_MS);
-        return OperatorProtocol.decodeResponse(responses.removeFirst(), nextCorrelationId - 1);
-    }
-
-    /** Like {@link #sendRequest}, from a read buffer that is overwritten afterwards. */
-    void sendInPlace(ApiMessage request, int version) {
-        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, clientId, nextCorrelationId++);
-        decoders.add(encoded.decoder());
-        submitInput(_ -> handleRequest(encoded.payload()));
-    }
-
-    void sendRequest(ApiMessage request, int version) {
-        EncodedRequest encoded = EncodedRequest.encodeRequest(request, version, clientId, nextCorrelationId++);
-        decoders.add(encoded.decoder());
-        submitDecodedRequest(encoded.payload());
-    }
-
-    /** The response is not decoded, so no later one can be received. */
-    void sendOperatorRequest(OperatorRequest request) {
-        submitDecodedRequest(OperatorProtocol.encodeRequest(request, "scenario", nextCorrelationId++));
-    }
-
     <T extends ApiMessage> String receiveResult(Class<T> type, Function<T, String> formatter) {
-        simulation.runUntil(() -> hasResponse() || isClosing(), Scenario.TIMEOUT_MS);
-        if (!hasResponse()) {
-            return DISCONNECTED;
-        }
-        ApiMessage response = decoders.removeFirst().decodeResponse(responses.removeFirst());
-        return formatter.apply(type.cast(response));
+        return awaitResponse() ? formatter.apply(receiveResponse(type)) : DISCONNECTED;
     }
 
     private static String formatResult(short errorCode, String value) {
