@@ -72,13 +72,13 @@ class MonitoringTest {
         });
 
         List<String> documentedRows =
-                Files.readAllLines(Installation.getHomeDirectory().resolve("docs/operating/monitoring.md")).stream()
+                Files.readAllLines(Installation.getHomeDirectory().resolve("docs/reference/metrics.md")).stream()
                         .filter(line -> line.matches("\\| `\\w+` \\| (counter|gauge|histogram) \\| .+"))
                         .map(line -> line.replaceFirst("\\| (\\S+ \\| \\w+) .*", "$1"))
                         .toList();
 
         assertThat(documentedRows)
-                .as("the catalog in docs/operating/monitoring.md")
+                .as("the catalog in docs/reference/metrics.md")
                 .containsExactlyInAnyOrderElementsOf(exportedRows);
     }
 
