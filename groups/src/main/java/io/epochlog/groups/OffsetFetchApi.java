@@ -8,6 +8,7 @@ import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.partition.RestorableOffsets;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -61,7 +62,8 @@ final class OffsetFetchApi {
                         responses -> callback.accept(new OffsetFetchResponse.Builder(responses)
                                 .build(version)
                                 .data()));
-        if (version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION) {
+        if (version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION
+                && groups.stream().allMatch(group -> group.topics() != null)) {
             fetch.accept(true);
         } else {
             refreshWaiters.add(fetch);
@@ -69,7 +71,7 @@ final class OffsetFetchApi {
         }
     }
 
-    /** A topic name can denote a recreated topic that the client already knows and this broker does not (R12). */
+    /** A topic name can denote a recreated topic that the client already knows and this broker does not (R12), and "all topics" an undeleted one. */
     private void refreshMetadata() {
         if (refreshInFlight || refreshWaiters.isEmpty()) {
             return;
@@ -93,8 +95,8 @@ final class OffsetFetchApi {
             Consumer<OffsetFetchResponseGroup> callback) {
         PendingRequest<OffsetFetchResponseGroup> pending = new PendingRequest<>(
                 (coordinatorPartition, reply) -> {
-                    if (!mayTrustAbsence) {
-                        checkNoDeletedTopic(coordinatorPartition, group);
+                    if (mayOmitOffsets(coordinatorPartition, group, mayTrustAbsence)) {
+                        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
                     }
                     reply.complete(budget.readWithinBudget(
                             () -> readOffsets(coordinatorPartition, version, group, requireStable)));
@@ -104,19 +106,28 @@ final class OffsetFetchApi {
         router.submitRequest(group.groupId(), pending.requireConfirmation());
     }
 
-    /** R17: the client may know that the topic was undeleted or recreated, and would skip its records if it got no offsets. */
-    private static void checkNoDeletedTopic(CoordinatorPartition coordinatorPartition, OffsetFetchRequestGroup group) {
-        if (group.topics() != null
-                && group.topics().stream()
-                        .anyMatch(topic -> coordinatorPartition
-                                        .getTopics()
-                                        .topicMetadata(topic.name())
-                                        .isEmpty()
-                                && coordinatorPartition
-                                        .getSuccessorOffsets()
-                                        .hasMarker(group.groupId(), topic.name()))) {
-            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+    /** R17: the client may know that a topic was undeleted or recreated, and would skip its records if it got no offsets. */
+    private static boolean mayOmitOffsets(
+            CoordinatorPartition coordinatorPartition, OffsetFetchRequestGroup group, boolean mayTrustAbsence) {
+        RestorableOffsets restorableOffsets = coordinatorPartition.getRestorableOffsets();
+        if (group.topics() == null) {
+            return !mayTrustAbsence && restorableOffsets.hasHiddenOffsets(group.groupId());
         }
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        List<String> absentNames = group.topics().stream()
+                .filter(topic -> topics.findTopic(topic.topicId(), topic.name()) == null)
+                .map(OffsetFetchRequestTopics::name)
+                .toList();
+        if (absentNames.stream().anyMatch(topics::isUndeletionUnstable)) {
+            return true;
+        }
+        return !mayTrustAbsence
+                && !absentNames.isEmpty()
+                && (restorableOffsets.hasHiddenOffsets(group.groupId())
+                        || absentNames.stream()
+                                .anyMatch(name -> coordinatorPartition
+                                        .getSuccessorOffsets()
+                                        .hasMarker(group.groupId(), name)));
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

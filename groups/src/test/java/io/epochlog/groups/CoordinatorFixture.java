@@ -151,13 +151,34 @@ public final class CoordinatorFixture {
 
     /** Takes the result of {@link #hideTopic}. */
     public void undeleteTopic(Topic topic, String name) {
-        UndeleteState state = topic.getUndeleteState();
+        UndeleteState state =
+                topic.getUndeleteState().withUndeletion(image.getHistory().lastBarrier());
         applyRecords(List.of(new MetadataRecord.PutTopic(
                 topic.id(),
                 name,
                 topic.config(),
                 0,
                 name.equals(topic.name()) ? state : state.withAlias(new UUID(6, image.getIndex())))));
+    }
+
+    /** Makes the following changes unstable, and returns the image that precedes them. */
+    public MetadataImage addBarrier() {
+        MetadataImage stableImage = image;
+        long barrier = image.getHistory().lastBarrier();
+        applyRecords(List.of(new MetadataRecord.SetBarriers(barrier + 1, barrier)));
+        return stableImage;
+    }
+
+    public void stabilizeBarrier() {
+        long barrier = image.getHistory().lastBarrier();
+        applyRecords(List.of(new MetadataRecord.SetBarriers(barrier, barrier)));
+    }
+
+    /** Lets the coordinator act on the current image, and then undoes the changes since {@code stableImage}. */
+    public void recoverMetadata(MetadataImage stableImage) {
+        simulation.runForMs(1_000);
+        image = stableImage.applyRecords(image.getIndex() + 1, List.of());
+        restartBroker();
     }
 
     public List<DeletedOffset> listDeletedOffsets(String groupId) {

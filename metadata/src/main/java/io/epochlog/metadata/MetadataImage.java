@@ -207,6 +207,11 @@ public final class MetadataImage {
                 .toList();
     }
 
+    /** R16: returns whether a recovery can still undo the topic's last undeletion. */
+    public boolean isUndeletionUnstable(Topic topic) {
+        return topic.getUndeleteState().undeletionBarrier() > history.stableBarrier();
+    }
+
     /** Returns the {@link Topic#id} of the topic that has or had {@code clientId}, or else {@code clientId}. */
     public UUID resolveClientId(UUID clientId) {
         return topicIndex.idsByAlias().getOrDefault(clientId, clientId);

@@ -56,7 +56,8 @@ abstract class HiddenRecordsCommand implements Runnable {
         Topic topic = cluster.fetchTopic(name);
         List<OffsetRange> ranges = new ArrayList<>();
         Map<PartitionId, Long> startOffsets = new TreeMap<>();
-        for (int index : ClusterView.selectPartitions(topic, partitionIndex)) {
+        List<Integer> indexes = ClusterView.selectPartitions(topic, partitionIndex);
+        for (int index : indexes) {
             PartitionState state = topic.partitions().get(index);
             if (!state.hiddenRanges().isEmpty()) {
                 long startOffset =
@@ -67,6 +68,8 @@ abstract class HiddenRecordsCommand implements Runnable {
         }
         if (!isDryRun) {
             if (ranges.isEmpty()) {
+                // A repetition after a timeout reports whether the earlier undeletion is still incomplete.
+                cluster.executeRequest(createRequest(Map.of(new PartitionId(topic.id(), indexes.getFirst()), 0L)));
                 throw new CommandException("no deleted records of topic '" + name + "' are still stored");
             }
             cluster.executeRequest(createRequest(startOffsets));

@@ -65,8 +65,16 @@ public final class RecordDeletions {
         });
     }
 
-    /** A delayed request must not undo a later deletion, so each log start must be the one that its sender saw. */
+    /**
+     * A delayed request must not undo a later deletion, so each log start must be the one that its sender saw. Each epoch ends, since a
+     * leader without the change would confirm the previous log start (see {@link WriteFencing}).
+     */
     public static void undeleteRecords(WriteBatch batch, ControllerRequest.UndeleteRecords request) {
+        long topicCount = request.startOffsets().keySet().stream()
+                .map(PartitionId::topicId)
+                .distinct()
+                .count();
+        RequestException.requireWithinLimit("topicCount", Math.toIntExact(topicCount), 1);
         request.startOffsets().forEach((partitionId, startOffset) -> {
             RequestException.requireTopic(batch.getImage(), partitionId.topicId());
             PartitionState state = RequestException.requirePartition(batch.getImage(), partitionId);
@@ -80,7 +88,9 @@ public final class RecordDeletions {
                                 + state.getVisibleStartOffset()
                                 + "; raise the topic's retention limits if they were lowered, and repeat the command");
             }
-            batch.putPartition(partitionId, PartitionTransitions.changeHiddenRanges(state, List.of()));
+            batch.putPartition(
+                    partitionId,
+                    PartitionTransitions.endEpoch(PartitionTransitions.changeHiddenRanges(state, List.of())));
         });
     }
 

@@ -113,9 +113,7 @@ public final class TopicDeletions {
         for (PartitionState partition : topic.partitions()) {
             if (partition.leader() != null) {
                 records.add(new ControllerRecord.ChangeImage(new MetadataRecord.PutPartition(
-                        new PartitionId(topic.id(), index),
-                        PartitionTransitions.changeAssignment(
-                                partition, partition.replicas(), partition.targetReplicas()))));
+                        new PartitionId(topic.id(), index), PartitionTransitions.endEpoch(partition))));
             }
             index++;
         }

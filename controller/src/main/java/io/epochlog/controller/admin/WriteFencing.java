@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a deletion or forced election from succeeding while the old ISR can acknowledge writes. Leaders serve without the
  * controllers, but each commit needs every recorded member (R5). An ISR is therefore <i>fenced</i> once one member has applied
- * the change, or has ended by the {@link ExitEvidence}. Confined to the state thread, for one activation.
+ * the change, or has ended by the {@link ExitEvidence}. R17: an undeletion of records waits likewise, since a fenced leader can no
+ * longer confirm the previous log start. Confined to the state thread, for one activation.
  */
 public final class WriteFencing {
     private final BrokerReports reports;
@@ -46,6 +47,9 @@ public final class WriteFencing {
     /** Runs the operation of {@code request}, unless it concerns an ISR that is not fenced and has no live member. */
     public ControllerReply executeRequest(
             WriteBatch batch, ControllerRequest request, Supplier<ControllerReply> operation) {
+        if (request instanceof ControllerRequest.UndeleteRecords undelete) {
+            return undeleteRecords(batch, undelete, operation);
+        }
         MetadataImage image = batch.getImage();
         Topic storedTopic =
                 request instanceof ControllerRequest.DeleteTopic delete ? image.findTopic(delete.topicId()) : null;
@@ -53,10 +57,7 @@ public final class WriteFencing {
         List<PartitionState> partitions = request instanceof ControllerRequest.ForceElection force
                 ? List.of(RequestException.requirePartition(image, force.partitionId()))
                 : deletedTopic == null ? List.of() : deletedTopic.partitions();
-        List<List<BrokerIncarnation>> isrs = partitions.stream()
-                .flatMap(partition -> streamPossibleIsrs(batch.getState(), partition))
-                .distinct()
-                .toList();
+        List<List<BrokerIncarnation>> isrs = listPossibleIsrs(batch.getState(), partitions);
         requireLiveMembers(image, selectUnfenced(batch.getState(), isrs, image.getIndex()), "nothing was changed");
         if (deletedTopic != null) {
             requireLiveMembers(
@@ -70,7 +71,28 @@ public final class WriteFencing {
         return reply;
     }
 
-    /** Returns the deletion that must be fenced before a creation or undeletion is executed, or before a deletion is answered. */
+    /** Only the reply waits for unreachable brokers. A refusal would let {@code undelete.retention.ms} pass meanwhile. */
+    private ControllerReply undeleteRecords(
+            WriteBatch batch, ControllerRequest.UndeleteRecords request, Supplier<ControllerReply> operation) {
+        MetadataImage image = batch.getImage();
+        List<PartitionState> partitions = request.startOffsets().keySet().stream()
+                .map(partitionId -> RequestException.requirePartition(image, partitionId))
+                .filter(partition -> !partition.hiddenRanges().isEmpty())
+                .toList();
+        List<List<BrokerIncarnation>> isrs = listPossibleIsrs(batch.getState(), partitions);
+        ControllerReply reply = operation.get();
+        if (!isrs.isEmpty()) {
+            Topic topic = RequestException.requireTopic(image, getTopicId(request));
+            batch.addVersion3Record(new PutPendingDeletion(topic.name(), topic.id(), image.getIndex(), isrs));
+        }
+        return reply;
+    }
+
+    private static UUID getTopicId(ControllerRequest.UndeleteRecords request) {
+        return request.startOffsets().keySet().iterator().next().topicId();
+    }
+
+    /** Returns the change of the request's topic that must be fenced before the request is executed, or answered. */
     public static @Nullable PutPendingDeletion findPendingDeletion(ControllerState state, ControllerRequest request) {
         return switch (request) {
             case ControllerRequest.CreateTopic create
@@ -78,6 +100,8 @@ public final class WriteFencing {
                 state.getPendingDeletions().get(create.name());
             case ControllerRequest.DeleteTopic delete -> findPendingDeletion(state, delete.topicId());
             case ControllerRequest.UndeleteTopic undelete -> findPendingDeletion(state, undelete.topicId());
+            case ControllerRequest.UndeleteRecords undelete
+            when !undelete.startOffsets().isEmpty() -> findPendingDeletion(state, getTopicId(undelete));
             default -> null;
         };
     }
@@ -119,16 +143,25 @@ public final class WriteFencing {
             batch.addCommitCallback(waiter.onFenced());
             return true;
         }
+        String subject =
+                batch.getImage().findTopic(deletion.topicName()) == null ? "deletion" : "undeletion of records";
         try {
             requireLiveMembers(
                     batch.getImage(),
                     selectUnfenced(batch.getState(), deletion),
-                    "the deletion of topic=" + deletion.topicName() + " is incomplete");
+                    "the " + subject + " of topic=" + deletion.topicName() + " is incomplete");
             return false;
         } catch (RequestException e) {
             batch.addCommitCallback(() -> waiter.onFailure().accept(e.getReply()));
             return true;
         }
+    }
+
+    private List<List<BrokerIncarnation>> listPossibleIsrs(ControllerState state, List<PartitionState> partitions) {
+        return partitions.stream()
+                .flatMap(partition -> streamPossibleIsrs(state, partition))
+                .distinct()
+                .toList();
     }
 
     /** R16: before a recovery or a rollback of the metadata, any two replicas can have formed the ISR. */

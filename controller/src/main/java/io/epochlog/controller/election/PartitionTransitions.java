@@ -94,6 +94,11 @@ public final class PartitionTransitions {
                 state.hiddenRanges());
     }
 
+    /** R17: fences a leader that lacks the change, through any member that has it. Without a leader, the epoch has ended already. */
+    public static PartitionState endEpoch(PartitionState state) {
+        return state.leader() == null ? state : changeAssignment(state, state.replicas(), state.targetReplicas());
+    }
+
     /** The assignment stays as it is, and so does the epoch. */
     public static PartitionState changeTarget(PartitionState state, Assignment target, int featureVersion) {
         return changeReassignment(

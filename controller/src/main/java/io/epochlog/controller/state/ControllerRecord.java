@@ -70,7 +70,7 @@ public sealed interface ControllerRecord {
     record SetUnconfirmedBrokers(Set<Integer> brokerIds) implements ControllerRecord {}
 
     /**
-     * A topic was deleted in the first entry after the image at {@code previousIndex}, and its partitions had the distinct
+     * A topic was deleted, or its records were undeleted, in the first entry after the image at {@code previousIndex}, and its partitions had the distinct
      * {@code isrs}. An empty list means that none of them can acknowledge writes any more.
      */
     @WireTag(303)

@@ -46,11 +46,14 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         }
     }
 
-    /** Leaves out hidden and internal topics, so that no regular expression matches them. */
+    /**
+     * Leaves out hidden and internal topics, so that no regular expression matches them. R16: a topic counts as hidden until its
+     * undeletion is stable, since a recovery would leave offsets under an ID that no topic has.
+     */
     public TopicCatalog(MetadataImage image) {
         this.image = image;
         for (Topic topic : image.listVisibleTopics()) {
-            if (!topic.isInternal()) {
+            if (!topic.isInternal() && !image.isUndeletionUnstable(topic)) {
                 Uuid topicId = toKafkaUuid(topic.getClientId());
                 TopicEntry entry =
                         new TopicEntry(topic.name(), topicId, topic.partitions().size());
@@ -131,8 +134,34 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return !topicsById.containsKey(topicId) && image.findTopic(resolveId(topicId)) != null;
     }
 
-    public boolean isTopicPurged(UUID topicId) {
-        return image.isTopicDeleted(topicId);
+    /** R16: returns whether no recovery can undo a change that this catalog shows. */
+    public boolean isStable() {
+        return image.getHistory().isStable();
+    }
+
+    public boolean isPurgeStable(UUID topicId) {
+        return isStable() && image.isTopicDeleted(topicId);
+    }
+
+    /** Returns whether the topic is purged, and a recovery may still undo that. Deletions need feature version 4. */
+    public boolean mayUndoPurge(Uuid topicId) {
+        return !isStable() && getFeatureVersion() >= FeatureVersion.V4 && image.isTopicDeleted(toUuid(topicId));
+    }
+
+    /** R16: a topic's first epoch starts only once its creation is stable. */
+    public boolean mayUndoCreation(TopicMetadata topic) {
+        PartitionState state = Objects.requireNonNull(image.findPartition(new PartitionId(resolveId(topic.id()), 0)));
+        return !isStable() && state.lastStart() == null;
+    }
+
+    public boolean isUndeletionUnstable(Topic topic) {
+        return image.isUndeletionUnstable(topic);
+    }
+
+    /** Returns whether other requests already show a topic of that name, which this catalog omits. */
+    public boolean isUndeletionUnstable(String topicName) {
+        Topic topic = image.findTopic(topicName);
+        return topic != null && isUndeletionUnstable(topic);
     }
 
     /** Also finds a hidden topic. */

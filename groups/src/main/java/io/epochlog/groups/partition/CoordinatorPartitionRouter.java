@@ -82,6 +82,7 @@ public final class CoordinatorPartitionRouter {
                 || record instanceof MetadataRecord.PutDeletedName
                 || record instanceof MetadataRecord.RemoveTopic
                 || record instanceof MetadataRecord.SetRetentionCheckpoint
+                || record instanceof MetadataRecord.SetBarriers
                 || (record instanceof MetadataRecord.PutPartition put
                         && put.state().lastForcedEpoch() >= 0);
     }

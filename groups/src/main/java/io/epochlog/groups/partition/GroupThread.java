@@ -240,8 +240,9 @@ public final class GroupThread implements GroupContext {
         boolean hasDeletion = nextTopics.getDeletedNames().lastDeletionIndex()
                         > getTopics().getDeletedNames().lastDeletionIndex()
                 || nextTopics.getHiddenTopicCount() < getTopics().getHiddenTopicCount();
+        boolean becameStable = nextTopics.isStable() && !getTopics().isStable();
         topics = nextTopics;
-        if (hasDeletion || !delta.isEmpty()) {
+        if (hasDeletion || becameStable || !delta.isEmpty()) {
             List.copyOf(coordinatorPartitions)
                     .forEach(coordinatorPartition -> coordinatorPartition.handleTopicChanges(delta));
         }

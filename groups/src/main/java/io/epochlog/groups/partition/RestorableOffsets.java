@@ -19,7 +19,8 @@ import org.apache.kafka.common.Uuid;
 
 /**
  * R17: keeps the offsets of hidden topics, and those that a request has deleted. The former follow the metadata, not its changes,
- * so a coordinator can miss a deletion or an undeletion, and a recovery can undo either. Confined to the group thread.
+ * so a coordinator can miss a deletion or an undeletion, and a recovery can undo either. R16: the offsets of a purged topic count
+ * as hidden until the purge is stable. Confined to the group thread.
  */
 public final class RestorableOffsets {
     private final CoordinatorPartition coordinatorPartition;
@@ -39,12 +40,13 @@ public final class RestorableOffsets {
         coordinatorPartition
                 .getOffsets()
                 .streamTopics()
-                .filter(stored -> topics.isHiddenOrRenamed(stored.getTopicId()))
+                .filter(stored -> mayBeRestored(stored.getTopicId()))
                 .toList()
                 .forEach(this::hideOffsets);
+        List.copyOf(hiddenOffsets.getValues()).forEach(this::resolveAlias);
         for (SavedOffsets saved : List.copyOf(hiddenOffsets.getValues())) {
             Topic topic = topics.findStoredTopic(saved.key().topicId());
-            if (topic != null && !topic.isHidden()) {
+            if (topic != null && !topic.isHidden() && !topics.isUndeletionUnstable(topic)) {
                 hiddenOffsets.putValue(saved.key(), null);
                 coordinatorPartition
                         .getWriter()
@@ -54,8 +56,8 @@ public final class RestorableOffsets {
                                 TopicCatalog.toKafkaUuid(topic.getClientId()),
                                 saved.listOffsets(),
                                 false));
-            } else if (topics.isTopicPurged(saved.key().topicId())) {
-                // Deletion evidence: the removal of the topic ID.
+            } else if (topics.isPurgeStable(saved.key().topicId())) {
+                // Deletion evidence: the stable removal of the topic ID.
                 hiddenOffsets.putValue(saved.key(), null);
             }
         }
@@ -64,12 +66,17 @@ public final class RestorableOffsets {
 
     /** Applies an offset of a committed transaction, whose topic can have been deleted since it arrived. */
     void applyPendingCommit(OffsetChange commit) {
-        TopicCatalog topics = coordinatorPartition.getTopics();
-        if (topics.isHiddenOrRenamed(commit.topicId())) {
+        if (mayBeRestored(commit.topicId())) {
             saveOffsets(hiddenOffsets, createKey(commit.groupId(), commit.topicId()), commit.offsets());
-        } else if (!topics.isTopicDeleted(commit.topicId())) {
+        } else if (!coordinatorPartition.getTopics().isTopicDeleted(commit.topicId())) {
             coordinatorPartition.getWriter().addOffsetChange(commit);
         }
+    }
+
+    /** Returns whether the group has committed or pending offsets that an undeletion would return. */
+    public boolean hasHiddenOffsets(String groupId) {
+        return !listSavedOffsets(hiddenOffsets, groupId).isEmpty()
+                || coordinatorPartition.getTransactions().getPendingOffsets().hasOffsets(groupId, this::mayBeRestored);
     }
 
     /** Must precede {@code removal}. */
@@ -127,6 +134,9 @@ public final class RestorableOffsets {
     /** Deletion evidence: a request removed these offsets, and {@code undelete.retention.ms} has passed or their topic is purged. */
     void removeExpiredOffsets() {
         TopicCatalog topics = coordinatorPartition.getTopics();
+        if (!topics.isStable()) {
+            return;
+        }
         for (SavedOffsets saved : List.copyOf(deletedOffsets.getValues())) {
             Topic topic = topics.findStoredTopic(saved.key().topicId());
             long minAgeMs = topics.getRetentionCheckpointMs()
@@ -135,10 +145,25 @@ public final class RestorableOffsets {
             if (saved.checkpointMs() == 0 && topics.getRetentionCheckpointMs() > 0) {
                 saveOffsets(deletedOffsets, saved.key(), List.of());
             } else if (topic == null
-                    ? topics.isTopicPurged(saved.key().topicId())
+                    ? topics.isPurgeStable(saved.key().topicId())
                     : minAgeMs >= topic.config().getUndeleteRetentionMs()) {
                 deletedOffsets.putValue(saved.key(), null);
             }
+        }
+    }
+
+    private boolean mayBeRestored(Uuid clientTopicId) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        return topics.isHiddenOrRenamed(clientTopicId) || topics.mayUndoPurge(clientTopicId);
+    }
+
+    /** The metadata drops a topic's aliases with it, so the offsets that were saved after a purge, and last, can have one as their key. */
+    private void resolveAlias(SavedOffsets saved) {
+        SavedOffsets.Key key = createKey(
+                saved.key().groupId(), TopicCatalog.toKafkaUuid(saved.key().topicId()));
+        if (!key.equals(saved.key())) {
+            hiddenOffsets.putValue(saved.key(), null);
+            saveOffsets(hiddenOffsets, key, saved.listOffsets());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.groups.partition;
 
+import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.log.OffsetMemory;
 import io.epochlog.groups.offsets.CommittedOffset;
@@ -158,8 +159,16 @@ public final class SuccessorOffsets {
                 .toList();
     }
 
-    /** Returns false at the memory limit, which counts and logs the refusal. The marker then still answers OffsetFetch. */
+    /**
+     * Returns false at the memory limit, which counts and logs the refusal, and while a recovery can undo the successor's
+     * creation (R16). The marker then still answers OffsetFetch.
+     */
     private boolean tryReplaceMarker(DeletionMarker marker) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        TopicMetadata successor = findSuccessor(marker);
+        if (successor != null && topics.getFeatureVersion() >= FeatureVersion.V4 && topics.mayUndoCreation(successor)) {
+            return false;
+        }
         try {
             replaceMarker(marker.groupId(), marker.topicName());
             return true;

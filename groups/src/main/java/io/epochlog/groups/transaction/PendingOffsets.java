@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.apache.kafka.common.Uuid;
 
 /**
  * The offsets of open transactions in one offsets partition. They are kept apart from the committed ones until their marker.
@@ -50,6 +51,12 @@ public final class PendingOffsets {
     public boolean isPending(String groupId, String topicName, int partitionIndex) {
         return !offsetsByPosition.isEmpty()
                 && offsetsByPosition.containsKey(new Position(groupId, topicName, partitionIndex));
+    }
+
+    public boolean hasOffsets(String groupId, Predicate<Uuid> topicFilter) {
+        return table.getValues().stream()
+                .anyMatch(pending -> pending.groupId().equals(groupId)
+                        && topicFilter.test(TopicCatalog.toKafkaUuid(pending.topicId())));
     }
 
     /** Returns {@code Long.MAX_VALUE} if none is pending. */
@@ -92,11 +99,13 @@ public final class PendingOffsets {
         removeOffsets(change, _ -> true);
     }
 
-    /** R17: moves the offsets of each topic that was undeleted under another name to that name. */
+    /** R17: moves the offsets of each topic that was undeleted under another name to that name, once that is stable. */
     public void renameTopics(TopicCatalog topics) {
         for (PendingOffset pending : List.copyOf(table.getValues())) {
             Topic topic = topics.findStoredTopic(topics.resolveId(TopicCatalog.toKafkaUuid(pending.topicId())));
-            if (topic != null && !topic.getClientId().equals(pending.topicId())) {
+            if (topic != null
+                    && !topics.isUndeletionUnstable(topic)
+                    && !topic.getClientId().equals(pending.topicId())) {
                 PendingOffset renamed = pending.withTopic(topic);
                 table.putValue(renamed.sequence(), renamed);
                 addToIndexes(renamed);

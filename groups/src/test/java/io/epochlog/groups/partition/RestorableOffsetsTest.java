@@ -6,6 +6,7 @@ import io.epochlog.groups.CoordinatorFixture;
 import io.epochlog.groups.OffsetClient;
 import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.setting.TopicConfig;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R17. */
 class RestorableOffsetsTest {
@@ -83,7 +85,94 @@ class RestorableOffsetsTest {
         fixture.controllerAvailable = false;
 
         assertThat(client.fetchGroup(9, 0).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(createClient("billing", "restored").fetchGroup(9, 0).errorCode())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(client.fetchGroup(9).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(client.fetchGroup(10).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
         assertThat(createClient("audit", "events").fetchOffsets(0)).containsExactly(-1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "restored"})
+    void withholdsOffsetsUntilUndeletionIsStable(String name) {
+        Topic topic = fixture.hideTopic("events", FIRST_OFFSET);
+        fixture.addBarrier();
+        fixture.undeleteTopic(topic, name);
+        OffsetClient restoredClient = createClient("billing", name);
+        assertThat(restoredClient.fetchGroup(9, 0).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(restoredClient.commitOffset(9, 0)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+        fixture.stabilizeBarrier();
+        assertThat(restoredClient.fetchOffsets(0, 1)).containsExactly(5L, 6L);
+    }
+
+    @Test
+    void keepsOffsetsIfRecoveryUndoesUndeletion() {
+        Topic topic = fixture.hideTopic("events", FIRST_OFFSET);
+        MetadataImage stableImage = fixture.addBarrier();
+        fixture.undeleteTopic(topic, "restored");
+        fixture.recoverMetadata(stableImage);
+        fixture.undeleteTopic(topic, "restored");
+
+        assertThat(createClient("billing", "restored").fetchOffsets(0, 1)).containsExactly(5L, 6L);
+    }
+
+    @Test
+    void keepsOffsetsIfRecoveryUndoesPurgeOfHiddenTopic() {
+        Topic topic = fixture.hideTopic("events", FIRST_OFFSET);
+        MetadataImage stableImage = fixture.addBarrier();
+        fixture.applyRecords(List.of(new MetadataRecord.RemoveTopic(topic.id())));
+        fixture.recoverMetadata(stableImage);
+        fixture.undeleteTopic(topic, "events");
+
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(5L, 6L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "restored"})
+    void keepsOffsetsIfRecoveryUndoesPurgeAndSuccessor(String name) {
+        fixture.undeleteTopic(fixture.hideTopic("events", FIRST_OFFSET), name);
+        MetadataImage stableImage = fixture.addBarrier();
+        fixture.deleteTopicAndRecordName(name, FIRST_OFFSET);
+        fixture.createSuccessor(name, 2, 8, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        assertThat(createClient("billing", name).commitOffset(FIRST_OFFSET, 0)).isEqualTo(Errors.NONE);
+        fixture.recoverMetadata(stableImage);
+
+        assertThat(createClient("billing", name).fetchOffsets(0, 1)).containsExactly(5L, 6L);
+    }
+
+    @Test
+    void keepsFirstOffsetsIfRecoveryUndoesSuccessor() {
+        fixture.hideTopic("events", FIRST_OFFSET);
+        MetadataImage stableImage = fixture.addBarrier();
+        fixture.createSuccessor("events", 2, 8, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        assertThat(client.commitOffset(FIRST_OFFSET, 0)).isEqualTo(Errors.NONE);
+        fixture.recoverMetadata(stableImage);
+        fixture.createSuccessor("events", 2, 8, FIRST_OFFSET, TopicConfig.DEFAULTS);
+
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    @Test
+    void keepsDeletedOffsetsIfRecoveryUndoesPurge() {
+        deleteGroup("billing");
+        MetadataImage stableImage = fixture.addBarrier();
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        advanceRetentionTime(1);
+        fixture.recoverMetadata(stableImage);
+
+        assertThat(fixture.listDeletedOffsets("billing")).hasSize(2);
+    }
+
+    @Test
+    void dropsOffsetsOncePurgeIsStable() {
+        MetadataImage previousImage = fixture.addBarrier();
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        fixture.stabilizeBarrier();
+        // No recovery undoes a stable purge; here it only shows that the log has dropped the offsets.
+        fixture.recoverMetadata(previousImage);
+
+        assertThat(client.fetchOffsets()).isEmpty();
     }
 
     @Test

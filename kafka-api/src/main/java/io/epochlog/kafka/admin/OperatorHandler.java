@@ -116,9 +116,18 @@ public final class OperatorHandler implements RequestDecoder {
                     OperatorRequest.UndeleteTopic _,
                     OperatorRequest.PurgeTopic _,
                     OperatorRequest.UndeleteRecords _,
-                    OperatorRequest.PurgeRecords _,
-                    OperatorRequest.ListDeletedOffsets _ ->
+                    OperatorRequest.PurgeRecords _ ->
                 context.refresher().refreshImage(_ -> handleUndeletion(request, exchange, callback));
+            case OperatorRequest.ListDeletedOffsets _ ->
+                context.refresher().refreshImage(imageCurrent -> {
+                    if (imageCurrent) {
+                        handleUndeletion(request, exchange, callback);
+                    } else {
+                        // The list would omit a topic whose undeletion this broker has missed.
+                        callback.accept(
+                                new OperatorResponse.Failure("no controller has confirmed this broker's metadata"));
+                    }
+                });
             case OperatorRequest.FinalizeUpgrade _ ->
                 forwardRequest(new ControllerRequest.FinalizeUpgrade(), exchange, callback);
         }

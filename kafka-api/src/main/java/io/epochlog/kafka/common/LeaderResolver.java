@@ -37,9 +37,11 @@ public final class LeaderResolver {
 
     /** R1: returns the leadership if it is serving and its epoch is the one that the client named, if any. */
     public @Nullable PartitionLeader findServingLeader(@Nullable Topic topic, int partitionIndex, int clientEpoch) {
-        PartitionLeader leader = topic == null || topic.isHidden() || isUndeletionUnstable(topic)
-                ? null
-                : replicas.findLeader(new PartitionId(topic.id(), partitionIndex));
+        // R16: a recovery could hide an undeleted topic again, together with the records written since.
+        PartitionLeader leader =
+                topic == null || topic.isHidden() || controller.getImage().isUndeletionUnstable(topic)
+                        ? null
+                        : replicas.findLeader(new PartitionId(topic.id(), partitionIndex));
         return leader != null && leader.isServing() && (clientEpoch < 0 || clientEpoch == leader.getEpoch())
                 ? leader
                 : null;
@@ -80,12 +82,6 @@ public final class LeaderResolver {
         }
         return new LeaderHint(
                 Objects.requireNonNull(image.findBroker(state.leader().brokerId())), state.epoch());
-    }
-
-    /** R16: a recovery could hide the topic again, together with the records that clients have written since. */
-    private boolean isUndeletionUnstable(Topic topic) {
-        return topic.getUndeleteState().undeletionBarrier()
-                > controller.getImage().getHistory().stableBarrier();
     }
 
     /** Reads the current image, since {@code topic} can be from an earlier one. */

@@ -17,6 +17,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -37,7 +38,7 @@ final class UndeleteScenarioTest {
     private static final UUID SUCCESSOR_ID = new UUID(2, 2);
 
     private final ClusterScenario scenario = new ClusterScenario(
-            4,
+            5,
             List.of(List.of(A, B, C)),
             NodeSettings.FIXED_LEADERS,
             Map.of("undelete.retention.ms", String.valueOf(RETENTION_MS)));
@@ -172,6 +173,47 @@ final class UndeleteScenarioTest {
 
         assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("offset=0");
         assertThat(client.fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2, 3, 4, 5]");
+    }
+
+    @Test
+    void undeletionOfRecordsFencesLeaderThatReachesNoController() {
+        scenario.commitRecords(A, 3);
+        deleteRecords(2);
+        KafkaTestClient client = scenario.connectClient(A);
+        scenario.partitionNode(A, scenario.cluster.getControllerIds());
+        undeleteRecords(2);
+
+        assertThat(client.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+        assertThat(client.fetchRecords(0, -1)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+    }
+
+    @Test
+    void undeletionOfRecordsDoesNotSucceedWhileNoIsrMemberHasIt() {
+        scenario.commitRecords(A, 3);
+        deleteRecords(2);
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> scenario.listIsr().equals(List.of(A, B)));
+        List<Integer> peerIds = new ArrayList<>(scenario.cluster.getControllerIds());
+        peerIds.add(C);
+        scenario.partitionNode(A, List.of(C));
+        scenario.partitionNode(B, List.of(C));
+        scenario.startBrokers(C);
+        scenario.partitionNode(A, peerIds);
+        scenario.partitionNode(B, peerIds);
+        ControllerRequest undeletion = new ControllerRequest.UndeleteRecords(Map.of(PARTITION_ID, 2L));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(scenario.callController(D, undeletion))
+                    .isInstanceOfSatisfying(
+                            ControllerReply.Failure.class,
+                            failure -> assertThat(failure.message())
+                                    .contains("is incomplete", "brokers " + List.of(A, B)));
+        }
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        callController(undeletion);
+        assertThat(scenario.connectClient(scenario.getLeaderId()).fetchRecords(0, -1))
+                .isEqualTo("offsets=[0, 1, 2]");
     }
 
     @Test
