@@ -112,9 +112,10 @@ ROWS = {
     "sustainable": Row("no fault, at --rate", {"steady": 40}),
     "full-rate": Row("no fault; the whole run has 16,667 msg/s per broker", {"steady": 300}),
     "slice": Row("no fault; the run has the fleet-slice workload, for three brokers", {"steady": 40}),
-    "kill": Row("F1: one broker is killed", {"down": DOWNTIME_SECONDS, "restart": 35}, create_outage(is_failing_broker, kill_process)),
-    "leader-changes": Row("F2; needs root, nft and a host for each broker", {"resets": 30}, isolate_successive_leaders),
+    "kill": Row("one broker is killed", {"down": DOWNTIME_SECONDS, "restart": 35}, create_outage(is_failing_broker, kill_process)),
+    "leader-changes": Row("leadership moves four times in 2 s; needs root, nft and a host for each broker", {"resets": 30}, isolate_successive_leaders),
     "freeze": Row("one broker gets SIGSTOP", {"frozen": DOWNTIME_SECONDS, "resumed": 20}, create_outage(is_failing_broker, freeze_process)),
+    "external": Row("no action; cut off broker 1 by other means for the first 15 s", {"cut off": DOWNTIME_SECONDS, "healed": 20}, lambda *_: None),
     "controller": Row(
         "the active controller and a broker are killed",
         {"down": DOWNTIME_SECONDS, "restart": 30},

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Crashes at every file operation of a truncation, a checkpoint, a recovery and a repair (H10, F3). */
+/** Crashes at every file operation of a truncation, a checkpoint, a recovery and a repair (H10). */
 @ParameterizedClass
 @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
 class CrashPointTest {

@@ -25,7 +25,7 @@ public enum FaultKind {
     /** Resets connections or makes them silent, losing what is in flight. */
     MESSAGE_LOSS,
     MESSAGE_DELAY,
-    /** F2: successive leaders are cut off from their followers and then die, leaving tails of several epochs. */
+    /** Successive leaders are cut off from their followers and then die, leaving tails of several epochs. */
     LEADER_CHURN,
     /** H4, H15: two successive leaders die with tails that only some followers hold; a power loss may follow. */
     DIVERGING_TAILS,

@@ -7,7 +7,7 @@ import io.epochlog.storage.epoch.EpochList;
 import java.util.ArrayList;
 import java.util.List;
 
-/** F3: makes an epoch history agree with the epochs in the batch headers, which are authoritative. */
+/** H10: makes an epoch history agree with the epochs in the batch headers, which are authoritative. */
 public final class HistoryRepair {
     /** From feature version 2, a log records only this many changes of the epoch in its batch headers: the newest. */
     public static final int MAX_BATCH_EPOCH_COUNT = 16;

@@ -16,7 +16,7 @@ public sealed interface WalEntry {
     @WireTag(1)
     record StartEpoch(PartitionId partitionId, int epoch, long highWatermark) implements WalEntry {}
 
-    /** Cuts records, history and producer state together (F3). */
+    /** Cuts records, history and producer state together (H10). */
     @WireTag(2)
     record Truncate(PartitionId partitionId, LogPosition position) implements WalEntry {}
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * F2: a partition with six replicas changes leader four times within two seconds. The brokers cannot reach each other
+ * A partition with six replicas changes leader four times within two seconds. The brokers cannot reach each other
  * meanwhile, and each leader is killed once it has synced new records, so each leaves a tail that no other replica has.
  */
 @Tag("long")
@@ -69,13 +69,13 @@ class RapidLeaderChangeTest {
                 liveReplicas.put(broker.id(), new ReplicaProbe(broker, load.getTopic()));
             }
             int firstLeaderId = control.fetchLeaderIds(load.getTopic()).getFirst();
-            load.assertFailover("F2: four leader changes", () -> killLeaders(firstLeaderId));
+            load.assertFailover("four leader changes", () -> killLeaders(firstLeaderId));
             long elapsedMs = changeTimesMs.getLast() - changeTimesMs.getFirst();
             ReplicaState survivor = liveReplicas.values().iterator().next().fetchState();
             System.out.printf(
-                    "F2: %d leader changes within %d ms; dead leaders end at %s; a survivor's history is %s%n",
+                    "%d leader changes within %d ms; dead leaders end at %s; a survivor's history is %s%n",
                     changeTimesMs.size(), elapsedMs, tailEndsByDeadLeader, survivor.history());
-            load.assertFailover("F2: return of the dead leaders", () -> {
+            load.assertFailover("return of the dead leaders", () -> {
                 cluster.startCluster();
                 cluster.waitUntilHealthy();
             });
