@@ -27,6 +27,9 @@ public final class RetryState {
     /** The offset of the first such append on that connection. */
     private long connectionStartOffset;
 
+    /** The last transaction marker that this leader has appended for the producer since the first error, or -1. */
+    private long markerOffset = -1;
+
     private boolean sequenceReused;
     private @Nullable ProducerBatch oversizedBatch;
     private int sizeRefusalCount;
@@ -72,6 +75,14 @@ public final class RetryState {
         if (endOffset >= undecidedEndOffset) {
             undecidedEndOffset = -1;
         }
+    }
+
+    public long getMarkerOffset() {
+        return markerOffset;
+    }
+
+    public void setMarkerOffset(long offset) {
+        markerOffset = offset;
     }
 
     public boolean hasReusedSequence() {

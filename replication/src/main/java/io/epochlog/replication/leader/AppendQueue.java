@@ -137,6 +137,7 @@ final class AppendQueue {
         writeBatch(
                 TransactionBatches.createMarker(producerId, producerEpoch, committed, context.getMarkerTimestampMs()),
                 nowMs);
+        policy.recordMarker(producerId, offset);
         acknowledgements
                 .addNode(callback, BatchHeader.NO_PRODUCER_ID, offset + 1, nowMs)
                 .setResult(Status.COMMITTED, offset, false);

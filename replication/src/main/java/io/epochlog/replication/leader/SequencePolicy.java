@@ -83,9 +83,9 @@ final class SequencePolicy {
             if (!isOutsideTransaction(waiting, match)) {
                 return decideByContent(attempt, check, match);
             }
-            if (match instanceof BatchMatch.Stored stored
-                    && !leader.getLog().getTransactions().hasTrackedBatchBelow(stored.endOffset())) {
-                // A replica that was rebuilt above the batch cannot tell whether it belongs to the open transaction.
+            if (mayRepeatUntrackedBatch(attempt, check, match)) {
+                // The client aborts after the error, and the marker then proves that the stored batch's transaction has
+                // ended.
                 return waiting.callback().hasEpochPerTransaction()
                         ? decideByContent(attempt, check, match)
                         : failBatch(attempt, Status.CONFLICT);
@@ -133,6 +133,14 @@ final class SequencePolicy {
         }
     }
 
+    /** Notes the marker at {@code offset}, which ends any transaction of the producer that this log does not track. */
+    void recordMarker(long producerId, long offset) {
+        RetryState state = statesByProducerId.get(producerId);
+        if (state != null) {
+            state.setMarkerOffset(offset);
+        }
+    }
+
     /** Call when batches can be refused without reaching this policy, or final errors are replaced by retriable ones. */
     void clearRefusals() {
         statesByProducerId.values().forEach(RetryState::clearRefusals);
@@ -158,6 +166,18 @@ final class SequencePolicy {
         }
         TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(waiting.getProducerId());
         return open == null || (match instanceof BatchMatch.Stored stored && stored.endOffset() <= open.firstOffset());
+    }
+
+    /** Returns whether {@code match} refers to a deleted batch of which it is unknown whether its transaction has ended. */
+    private boolean mayRepeatUntrackedBatch(Attempt attempt, SequenceCheck check, BatchMatch match) {
+        long storedOffset = switch (match) {
+            case BatchMatch.Stored stored -> stored.endOffset() - 1;
+            case BatchMatch.StoredPrefix prefix -> prefix.endOffset() - 1;
+            case BatchMatch.Conflict _ when check instanceof SequenceCheck.Duplicate(long baseOffset) -> baseOffset;
+            default -> -1;
+        };
+        return storedOffset > attempt.state().getMarkerOffset()
+                && !leader.getLog().getTransactions().isTracked(storedOffset);
     }
 
     /**

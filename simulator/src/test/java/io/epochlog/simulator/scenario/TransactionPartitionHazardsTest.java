@@ -10,12 +10,9 @@ import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.simulator.client.TransactionRequests;
-import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedBroker;
-import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -129,25 +126,6 @@ final class TransactionPartitionHazardsTest {
         assertThat(producer.readCommitted(0)).containsExactly("charge");
     }
 
-    /** The rebuilt leader sees the transaction begin at the second batch. */
-    @ParameterizedTest
-    @CsvSource({"1, INVALID_RECORD", "2, offset=0"})
-    void retryOfDeletedFirstBatchIsNotAppendedAfterRebuild(int protocolVersion, String expectedResult) {
-        TransactionScenario producer = startProducer(protocolVersion);
-        ClusterScenario scenario = producer.scenario;
-        producer.writeValue(0, "deleted");
-        producer.writeValue(1, "retained");
-        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
-        assertThat(scenario.connectClient(A).deleteRecords(1)).isEqualTo("logStartOffset=1");
-        scenario.getNode(C).kill();
-        scenario.getNode(C).getDisk().wipe();
-        scenario.recoverBrokers(C);
-        producer.moveLeaders(C);
-
-        assertThat(producer.sendValue(0, "deleted").receiveProduceResult()).isEqualTo(expectedResult);
-        assertThat(scenario.getLog(C).getLogEndOffset()).isEqualTo(2);
-    }
-
     /** A client can add records to the batch that it retries. Outside the transaction, they would survive an abort. */
     @Test
     void remainderOfOverlappingRetryBelongsToTheTransaction() {
@@ -245,42 +223,11 @@ final class TransactionPartitionHazardsTest {
     @ParameterizedTest
     @CsvSource({"0, 22", "0, 50", "1, 22", "1, 69"})
     void damagedWalChangesNoOutcome(int batchIndex, int byteIndex) {
-        NodeSettings settings = NodeSettings.FIXED_LEADERS;
-        // With production sizes, no checkpoint takes the batch out of the WAL.
-        TransactionScenario producer = new TransactionScenario(
-                1,
-                new NodeSettings(
-                        StorageSettings.DEFAULTS,
-                        settings.replication(),
-                        settings.kafkaApi(),
-                        settings.controller(),
-                        settings.raft()));
-        producer.initProducer();
-        ClusterScenario scenario = producer.scenario;
+        TransactionScenario producer = TransactionScenario.startProducerWithoutCheckpoints(1);
         producer.writeValue(0, "aborted");
         assertThat(producer.requestEnd(false)).isEqualTo(Errors.NONE);
         producer.writeValue(1, "committed");
-        ByteBuffer batch = scenario.getLog(A).readCached(batchIndex, batchIndex + 1L, 1);
-        scenario.getNode(C).kill();
-        SimulatedDisk disk = scenario.getNode(C).getDisk();
-        int damagedCount = 0;
-        for (String path : disk.listFiles("")) {
-            ByteBuffer content = disk.copyContent(path);
-            for (int position = 0;
-                    path.endsWith(".wal") && position + batch.remaining() <= content.limit();
-                    position++) {
-                if (content.slice(position, batch.remaining()).equals(batch)) {
-                    disk.flipBit(path, (long) (position + byteIndex) * Byte.SIZE + (byteIndex == 22 ? 4 : 0));
-                    disk.flipBit(path, (position + batch.remaining() - 2L) * Byte.SIZE);
-                    damagedCount++;
-                }
-            }
-        }
-        assertThat(damagedCount).isOne();
-
-        scenario.recoverBrokers(C);
-        scenario.runForMs(3_000);
-        assertThat(scenario.cluster.getCount("storage_damage_detections_total")).isPositive();
+        producer.restartWithDamagedWal(C, batchIndex, byteIndex);
         producer.moveLeaders(C);
 
         assertThat(producer.listStableOffset()).isEqualTo(2);

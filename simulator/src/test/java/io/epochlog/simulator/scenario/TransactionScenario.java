@@ -12,7 +12,10 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.ReadCommittedActor;
 import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.testkit.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -76,6 +79,21 @@ final class TransactionScenario {
 
     static TransactionScenario startProducer(int protocolVersion) {
         TransactionScenario producer = new TransactionScenario(protocolVersion, NodeSettings.FIXED_LEADERS);
+        producer.initProducer();
+        return producer;
+    }
+
+    /** With production sizes, no checkpoint takes a batch out of the WAL. */
+    static TransactionScenario startProducerWithoutCheckpoints(int protocolVersion) {
+        NodeSettings settings = NodeSettings.FIXED_LEADERS;
+        TransactionScenario producer = new TransactionScenario(
+                protocolVersion,
+                new NodeSettings(
+                        StorageSettings.DEFAULTS,
+                        settings.replication(),
+                        settings.kafkaApi(),
+                        settings.controller(),
+                        settings.raft()));
         producer.initProducer();
         return producer;
     }
@@ -218,6 +236,31 @@ final class TransactionScenario {
                 .forEach(id -> scenario.callController(A, new ControllerRequest.SetDraining(id, id != brokerId)));
         scenario.waitUntil(() -> scenario.getLeaderId() == brokerId && getCoordinatorId() == brokerId);
         scenario.runForMs(300);
+    }
+
+    /** Flips a bit at {@code byteIndex} of the batch at {@code offset}, and another one that prevents a correction. */
+    void restartWithDamagedWal(int brokerId, long offset, int byteIndex) {
+        ByteBuffer batch = scenario.getLog(brokerId).readCached(offset, offset + 1, 1);
+        scenario.getNode(brokerId).kill();
+        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+        int damagedCount = 0;
+        for (String path : disk.listFiles("")) {
+            ByteBuffer content = disk.copyContent(path);
+            for (int position = 0;
+                    path.endsWith(".wal") && position + batch.remaining() <= content.limit();
+                    position++) {
+                if (content.slice(position, batch.remaining()).equals(batch)) {
+                    disk.flipBit(path, (long) (position + byteIndex) * Byte.SIZE + (byteIndex == 22 ? 4 : 0));
+                    disk.flipBit(path, (position + batch.remaining() - 2L) * Byte.SIZE);
+                    damagedCount++;
+                }
+            }
+        }
+        assertThat(damagedCount).isOne();
+
+        scenario.recoverBrokers(brokerId);
+        scenario.runForMs(3_000);
+        assertThat(scenario.cluster.getCount("storage_damage_detections_total")).isPositive();
     }
 
     private KafkaTestClient connectLeader() {

@@ -23,8 +23,11 @@ public interface LogTransactions {
 
     List<TransactionRange> listOpenTransactions();
 
-    /** Returns whether this replica has had a transactional batch below {@code endOffset}. One that was rebuilt above it has not. */
-    boolean hasTrackedBatchBelow(long endOffset);
+    /**
+     * Returns whether {@link #findOpenTransaction} covers the batch at {@code offset} if its transaction has no marker. That fails
+     * only for a batch that was already deleted when the open transactions were recomputed.
+     */
+    boolean isTracked(long offset);
 
     /** Returns the aborted transactions that have records in the stable batches that {@link PartitionLog#measureCached} has just measured. */
     List<TransactionRange> listCachedAborts(long offset, int sizeBytes);

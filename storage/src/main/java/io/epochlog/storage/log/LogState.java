@@ -15,6 +15,7 @@ import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.record.TransactionBatches;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.storage.snapshot.ProducerRun;
+import io.epochlog.storage.transaction.OpenTransactions;
 import io.epochlog.storage.transaction.TransactionEvent;
 import io.epochlog.storage.transaction.TransactionImage;
 import io.epochlog.storage.transaction.TransactionTable;
@@ -118,6 +119,10 @@ public final class LogState {
             // The copy of a forced leader's prefix can restore compacted batches whose marker the election removed.
             long startOffset = storedLog.start().offset();
             getOrCreateTransactions(startOffset).invalidateReplacedRange(startOffset);
+        }
+        if (transactions != null && getLogEndOffset() == logStartOffset) {
+            // An empty log adopts its leader's state, and the leader can remove these markers before they are fetched.
+            transactions.removeOpenRangesBelow(state.point());
         }
         compaction = state;
     }
@@ -258,7 +263,8 @@ public final class LogState {
         batches.resetTo(storedLog.getEnd());
         logStartOffset = snapshot.offset();
         highWatermark = snapshot.offset();
-        transactions = null;
+        OpenTransactions open = snapshot.openTransactions();
+        transactions = open == null ? null : new TransactionTable(open.createImage(snapshot.offset()));
         compaction = CompactionState.NONE;
         replacedSinceCheckpoint = true;
         generation++;

@@ -20,6 +20,9 @@ import io.epochlog.storage.snapshot.ProducerCursor;
 import io.epochlog.storage.snapshot.ProducerMergeCursor;
 import io.epochlog.storage.snapshot.ProducerRun;
 import io.epochlog.storage.snapshot.ProducerRunWriter;
+import io.epochlog.storage.transaction.OpenTransactions;
+import io.epochlog.storage.transaction.TransactionImage;
+import io.epochlog.storage.transaction.TransactionTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -40,6 +43,7 @@ public final class SnapshotCapture {
     private final List<EpochEntry> history;
     private final StoredLog storedLog;
     private final CachedBatches cachedBatches;
+    private final @Nullable TransactionImage transactions;
     private @Nullable ByteBuffer unflushedBatches;
     private boolean evidenceDamaged;
 
@@ -54,6 +58,8 @@ public final class SnapshotCapture {
         history = log.getHistory().getEntries();
         storedLog = log.getStoredLog();
         cachedBatches = log.getCachedBatches().copyFrom(storedLog.getEndOffset());
+        TransactionTable table = log.findTransactions();
+        transactions = table == null ? null : table.copyImage();
     }
 
     /** Copies the last deleted batches that only the cache holds, for their digests. Runs on the state thread. */
@@ -168,6 +174,7 @@ public final class SnapshotCapture {
                 history.stream().filter(entry -> entry.startOffset() < offset).toList(),
                 LogSnapshot.EMPTY.producerState(),
                 null,
-                timestamps);
+                timestamps,
+                transactions == null ? null : OpenTransactions.selectAt(transactions, offset));
     }
 }

@@ -127,7 +127,8 @@ final class LogRewriter {
                         : DroppedTimestamps.estimateIfUnknown(
                                 snapshot.droppedTimestamps(),
                                 journal.getState().getFeatureVersion(),
-                                context.loop().getWallClockMs()));
+                                context.loop().getWallClockMs()),
+                snapshot.openTransactions());
         removeSuffix(log.getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
             shared.producerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
             onApplied.run();

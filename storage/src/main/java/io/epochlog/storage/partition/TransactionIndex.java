@@ -65,9 +65,9 @@ public final class TransactionIndex implements LogTransactions {
     }
 
     @Override
-    public boolean hasTrackedBatchBelow(long endOffset) {
+    public boolean isTracked(long offset) {
         TransactionTable table = log.findTransactions();
-        return table != null && table.getFirstAnchor().offset() < endOffset;
+        return table == null || offset >= table.getUntrackedEndOffset();
     }
 
     @Override

@@ -19,6 +19,9 @@ final class TransactionScan {
     private final int replacementCount;
     private boolean finished;
 
+    /** The end of the deleted batches that the scan has skipped, or 0. */
+    private long skippedEndOffset;
+
     TransactionScan(TransactionIndex index, LogState log, Runnable onFailure) {
         this.index = index;
         this.log = log;
@@ -33,6 +36,9 @@ final class TransactionScan {
 
     void scanFrom(long startOffset) {
         long offset = Math.max(startOffset, log.getStoredLog().start().offset());
+        if (offset > startOffset) {
+            skippedEndOffset = offset;
+        }
         if (offset >= log.getStoredLog().getEndOffset()) {
             scanCache(offset);
             return;
@@ -46,7 +52,8 @@ final class TransactionScan {
                 scanFrom(part.endOffset());
             } else if (generation == log.getGeneration() && offset < log.getLogStartOffset()) {
                 // Nothing repairs deleted records.
-                scanFrom(log.getLogStartOffset());
+                skippedEndOffset = log.getLogStartOffset();
+                scanFrom(skippedEndOffset);
             } else {
                 onFailure.run();
             }
@@ -64,6 +71,7 @@ final class TransactionScan {
             return true;
         });
         table.completeFrom(scanned);
+        table.markUntrackedBelow(skippedEndOffset);
         finished = true;
     }
 }

@@ -3,6 +3,7 @@ package io.epochlog.storage.snapshot;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.producer.DroppedTimestamps;
+import io.epochlog.storage.transaction.OpenTransactions;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,36 +16,40 @@ import org.jspecify.annotations.Nullable;
  * @param producerState the effect of all batches below {@code offset}, in an encoding that is private to storage
  * @param producerFile if not null, holds that effect instead; see {@code PartitionLog.downloadSnapshot}
  * @param droppedTimestamps of the batches below {@code offset}, or null if unknown
+ * @param openTransactions at {@code offset}, or null if there is none
  */
 public record LogSnapshot(
         long offset,
         List<EpochEntry> history,
         ByteBuffer producerState,
         @Since(2) @Nullable ProducerRun producerFile,
-        @Since(3) @Nullable DroppedTimestamps droppedTimestamps) {
+        @Since(3) @Nullable DroppedTimestamps droppedTimestamps,
+        @Since(4) @Nullable OpenTransactions openTransactions) {
     public static final LogSnapshot EMPTY = new LogSnapshot(0, List.of(), ByteBuffer.allocate(0));
 
     public LogSnapshot(long offset, List<EpochEntry> history, ByteBuffer producerState) {
-        this(offset, history, producerState, null, null);
+        this(offset, history, producerState, null, null, null);
     }
 
     public LogSnapshot withProducers(ProducerRun run) {
         ByteBuffer content = run.content();
         return content != null
-                ? new LogSnapshot(offset, history, content, null, droppedTimestamps)
-                : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps);
+                ? new LogSnapshot(offset, history, content, null, droppedTimestamps, openTransactions)
+                : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps, openTransactions);
     }
 
     public LogSnapshot markEntriesOmitted() {
-        return droppedTimestamps == null
-                ? this
-                : new LogSnapshot(offset, history, producerState, producerFile, droppedTimestamps.markEntriesOmitted());
+        return droppedTimestamps == null ? this : withDroppedTimestamps(droppedTimestamps.markEntriesOmitted());
     }
 
     public LogSnapshot markProducersLost(long wallClockMs) {
         DroppedTimestamps timestamps =
                 droppedTimestamps != null ? droppedTimestamps : DroppedTimestamps.deriveFromAppendTime(wallClockMs);
-        return new LogSnapshot(offset, history, producerState, producerFile, timestamps.markProducersLost(wallClockMs));
+        return withDroppedTimestamps(timestamps.markProducersLost(wallClockMs));
+    }
+
+    private LogSnapshot withDroppedTimestamps(DroppedTimestamps timestamps) {
+        return new LogSnapshot(offset, history, producerState, producerFile, timestamps, openTransactions);
     }
 
     public ProducerSnapshot toProducerSnapshot() {
@@ -69,6 +74,7 @@ public record LogSnapshot(
                         && producerFile.entryCount() > 0
                         && producerFile.content() == null);
         return validFile
+                && (openTransactions == null || openTransactions.isWellFormed(offset))
                 && previous.startOffset() <= offset
                 && producerState.remaining() % ProducerBlocks.BLOCK_BYTES == 0;
     }

@@ -28,6 +28,7 @@ public final class TransactionTable {
     private final List<Anchor> anchors;
     private long settledOffset;
     private boolean complete;
+    private long untrackedEndOffset;
     private int replacementCount;
 
     public TransactionTable(TransactionImage image) {
@@ -35,6 +36,7 @@ public final class TransactionTable {
         anchors = new ArrayList<>(image.anchors());
         settledOffset = image.settledOffset();
         complete = image.complete();
+        untrackedEndOffset = image.untrackedEndOffset();
     }
 
     public void applyEvent(TransactionEvent event) {
@@ -45,8 +47,8 @@ public final class TransactionTable {
             openByProducerId.remove(event.producerId());
             addRange(event.endRange(open));
         } else if (open != null && event.offset() - open.firstOffset() > MAX_TRANSACTION_OFFSET_COUNT) {
-            // No leader continues a transaction past a forced election. This batch's leader was rebuilt after all
-            // batches of the open one were deleted, and began a new one.
+            // No leader continues a transaction past a forced election. This batch's leader did not track the open one,
+            // whose batches were all deleted, and began a new one.
             unstableByFirstOffset.remove(open.firstOffset());
             addRange(event.beginRange());
         }
@@ -94,8 +96,24 @@ public final class TransactionTable {
         if (complete && highWatermark > anchors.getLast().offset()) {
             addAnchor(new Anchor(highWatermark, getStableOffset(highWatermark)));
         }
+        return copyImage();
+    }
+
+    /** Like {@link #createImage}, but adds no anchor. */
+    public TransactionImage copyImage() {
         return new TransactionImage(
-                List.copyOf(unstableByFirstOffset.values()), settledOffset, List.copyOf(anchors), complete);
+                List.copyOf(unstableByFirstOffset.values()),
+                settledOffset,
+                List.copyOf(anchors),
+                complete,
+                untrackedEndOffset);
+    }
+
+    /** Forgets the open transactions that began below {@code offset}, which have ended on another replica. */
+    public void removeOpenRangesBelow(long offset) {
+        replaceRanges(unstableByFirstOffset.values().stream()
+                .filter(range -> range.firstOffset() >= offset || range.markerOffset() != TransactionRange.OPEN)
+                .toList());
     }
 
     public boolean isComplete() {
@@ -106,8 +124,17 @@ public final class TransactionTable {
         return replacementCount;
     }
 
-    public Anchor getFirstAnchor() {
-        return anchors.getFirst();
+    /**
+     * Returns the offset below which a deleted batch can belong to a transaction without a marker although no open range contains
+     * it. It is 0 unless the table of this replica, or of one from which it was rebuilt, was recomputed without such batches.
+     */
+    public long getUntrackedEndOffset() {
+        return untrackedEndOffset;
+    }
+
+    /** Notes that a scan could not read the batches below {@code offset}, because they are deleted. */
+    public void markUntrackedBelow(long offset) {
+        untrackedEndOffset = Math.max(untrackedEndOffset, offset);
     }
 
     public Anchor getLastAnchor() {

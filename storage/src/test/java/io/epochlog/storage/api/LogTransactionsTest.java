@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.storage.StoreFixture;
 import io.epochlog.storage.TestBatches;
+import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.producer.SequenceCheck;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.TransactionBatches;
 import io.epochlog.storage.record.TransactionBatches.Kind;
+import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.storage.transaction.TransactionEvent;
 import io.epochlog.storage.transaction.TransactionImage;
 import io.epochlog.storage.transaction.TransactionRange;
@@ -106,6 +108,27 @@ class LogTransactionsTest {
     }
 
     @Test
+    void snapshotCarriesTransactionsThatAreOpenAtItsOffset() {
+        PartitionLog rebuilt = rebuildInsideTransactions();
+
+        assertThat(rebuilt.getTransactions().listOpenTransactions())
+                .containsExactly(TransactionRange.createOpen(7, 0, 2), TransactionRange.createOpen(8, 0, 3));
+        assertThat(rebuilt.getStableOffset()).isEqualTo(2);
+        assertThat(rebuilt.getTransactions().isTracked(0)).isTrue();
+    }
+
+    /** Compaction can remove the marker before this replica fetches it. */
+    @Test
+    void emptyLogForgetsTransactionsBelowAdoptedCompactionPoint() {
+        PartitionLog rebuilt = rebuildInsideTransactions();
+
+        rebuilt.getCompaction().setState(CompactionState.NONE.raisePoint(3));
+
+        assertThat(rebuilt.getTransactions().listOpenTransactions())
+                .containsExactly(TransactionRange.createOpen(8, 0, 3));
+    }
+
+    @Test
     void imageStaysSmallOverMonthOfCheckpoints() {
         TransactionTable table = new TransactionTable(TransactionImage.createEmpty(0));
         int maxAnchorCount = 0;
@@ -127,6 +150,27 @@ class LogTransactionsTest {
     private void startLog(long seed) {
         fixture = StoreFixture.startStore(seed);
         fixture.getLog().startEpoch(epoch);
+    }
+
+    /** Returns a restarted log from a snapshot at offset 4. The marker of producer 7 is above it, and producer 8 has none. */
+    private PartitionLog rebuildInsideTransactions() {
+        startLog(1);
+        appendEntry(Kind.RECORDS, 6);
+        appendEntry(Kind.ABORT, 6);
+        appendEntry(Kind.RECORDS, 7);
+        appendEntry(Kind.RECORDS, 8);
+        appendEntry(Kind.RECORDS, 9);
+        appendEntry(Kind.COMMIT, 7);
+        fixture.getLog().advanceHighWatermark(5);
+        fixture.getLog().advanceLogStart(4);
+        LogSnapshot snapshot = fixture.awaitResult(fixture.getLog()::createSnapshot);
+        assertThat(snapshot.isWellFormed()).isTrue();
+
+        StoreFixture target = StoreFixture.startStore(2);
+        target.awaitCompletion(done -> target.getLog().installSnapshot(snapshot, false, done));
+        target.awaitDurable();
+        target.restartAfterPowerLoss();
+        return target.getLog();
     }
 
     private void appendEntry(Kind kind, long producerId) {

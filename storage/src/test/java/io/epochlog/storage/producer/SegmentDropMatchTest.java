@@ -111,7 +111,7 @@ public class SegmentDropMatchTest {
     void stampBehindTheWallClockBoundsNoTimestampBelowASnapshot() {
         StoreFixture fixture = startStore(1);
         LogSnapshot snapshot =
-                new LogSnapshot(10, List.of(new EpochEntry(0, 0)), LogSnapshot.EMPTY.producerState(), null, null);
+                new LogSnapshot(10, List.of(new EpochEntry(0, 0)), LogSnapshot.EMPTY.producerState(), null, null, null);
         fixture.awaitCompletion(done -> fixture.getLog().installSnapshot(snapshot, false, done));
         long nowMs = fixture.node.getWallClockMs();
         ByteBuffer batch = createBatch(0, 5, nowMs, "b");
