@@ -21,7 +21,12 @@ deleted, a later batch failed, and the renumbered record was stored again. The f
 Counting successors assumes that a waiting batch blocks later ones. Java's `RecordAccumulator` and librdkafka's `rd_kafka_toppar_producer_serve` do that, but the
 protocol does not require it. No count or duration is a proof for other clients, so `ClientProfile` now grants the rule to those two only. The simulated producers
 with unordered or constant timestamps name Java and block like it in half of the cases; the others still overtake, and name nothing. A mutation would need about 50,000 seeds, so
-`failsRenumberedDeletedBatchOfClientThatCanRetryOutOfOrder` covers the rule.
+a scenario detects it (`DeletedBatchMutationTest`).
+
+The rule's model (`experiments/deleted-batch-retries`) first failed for a blocking client too. Java sends new batches behind a retry that is in flight, so a retry that keeps failing
+could collect any number of successors. The rule therefore also depends on `RetryOrder`, which extends the error to those batches; the model has that as a variant.
+`RetryOrder` covers only consecutive sequences, so it does not cover a batch that Java has overtaken at a new leader. By reading, that batch must then keep getting retriable errors
+for a minute plus the request's timeout while its successors succeed. That case is not modelled.
 
 | Rejected | Why |
 |---|---|
