@@ -12,7 +12,7 @@ discard a damaged batch only above its high watermark and in the forced epoch, w
 follower's former log start and history, which needs a new format. It was not built.
 
 **Workaround.** Stop the leader, force the election of a follower, and start the former leader, which moves its intact records to quarantine. Seed 900212988
-then passes every check. In the other two the damage is above the high watermark, and [two forced elections](../docs/operating/operations.md#damaged-data) suffice.
+then passes every check. In the other two the damage is above the high watermark, and [two forced elections](../docs/operating/recovery.md#damaged-data) suffice.
 
 **Test.** In `DamageTest`, `restartedForcedLeaderRecoversFromLosingItsCopyOfDeletedRecords` is expected to fail, and
 `forcedFollowerReplacesLeaderThatLostItsCopyOfDeletedRecords` shows the workaround.

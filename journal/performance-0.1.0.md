@@ -56,7 +56,7 @@ exceeded 100 ms; the run's p99 was 119 ms. Overloaded on one core, a broker reac
 
 The journal has the commands and profiles: [steady state](broker-speed.md), [leadership changes](failover-speed.md),
 [overload, replay and rebuild](overload.md). [Scale](../docs/reference/scale.md) has the curve from 3 to 1,000 brokers, and
-[Security](../docs/operating/security.md#cost) the cost of TLS.
+[Performance](../docs/reference/performance.md) the cost of TLS.
 
 ## Other workloads
 
@@ -101,7 +101,7 @@ from `dd`. epochlog waits for that disk and writes small batches twice; Kafka wi
 | Write and `fdatasync` | 0.2 to 0.6 ms | A WAL commit takes 1.5 ms on average |
 
 Requests limit the broker, not bytes: 100-byte records cost as much as 1 KiB ones. A busy broker
-[answers fewer requests](../docs/using/clients.md#fetch-timing) with more records each, so CPU per message falls as the rate rises. Compare
+[answers fewer requests](../docs/internals/client-connections.md#fetch-timing) with more records each, so CPU per message falls as the rate rises. Compare
 it only at equal rates.
 
 ## Method

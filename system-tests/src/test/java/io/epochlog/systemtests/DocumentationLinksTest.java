@@ -35,10 +35,14 @@ class DocumentationLinksTest {
         Path home = directory.resolve(name);
 
         assertThat(findBrokenLinks(home)).isEmpty();
-        String readme = Files.readString(home.resolve("README.md"));
-        assertThat(listPages(home.resolve("docs")))
+        assertThat(home.resolve("README.md")).content().contains("](docs/README.md)");
+        Path manual = home.resolve("docs");
+        Path indexPage = manual.resolve("README.md");
+        String index = Files.readString(indexPage);
+        assertThat(listPages(manual))
+                .filteredOn(page -> !page.equals(indexPage))
                 .isNotEmpty()
-                .allMatch(page -> readme.contains("](" + home.relativize(page) + ")"), "README.md links to it");
+                .allMatch(page -> index.contains("](" + manual.relativize(page) + ")"), "docs/README.md links to it");
     }
 
     @Test

@@ -1,7 +1,7 @@
 package io.epochlog.storage.common;
 
 /**
- * The compaction of one replica; see docs/using/compaction.md. The leader decides the first five components. Every offset is a
+ * The compaction of one replica; see docs/internals/compaction.md. The leader decides the first five components. Every offset is a
  * boundary between the batches that producers wrote.
  *
  * @param baseEpoch the epoch, after a forced election, whose leader's compacted records this replica has; or -1

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbook of docs/operating/operations.md. Two partitions each lose offsets 3 to 7, of which a group has committed two. */
+/** The runbook of docs/operating/recovery.md. Two partitions each lose offsets 3 to 7, of which a group has committed two. */
 @Tag("long")
 class QuarantineRunbookTest {
     private static final String TOPIC = "charges";
