@@ -272,6 +272,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`quarantine restore` succeeded before the records were quarantined](bug-restore-before-truncation.md)
 - [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
 - [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)
+- [A broker that was restored to before a move between shards kept a partition offline](bug-restored-broker-before-shard-move.md)
 - [Restored controllers acted](bug-restored-controllers-act.md)
 - [A replica with a damaged, restored extent joined the ISR](bug-restored-extent-unverified.md)
 - [A restored member made the leader cut acknowledged records](bug-restored-member-as-evidence.md)

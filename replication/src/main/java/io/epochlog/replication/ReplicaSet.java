@@ -180,7 +180,7 @@ final class ReplicaSet {
             if (!closed
                     && latestState != null
                     && latestState.epoch() == state.epoch()
-                    && !guard.isLogElsewhere(partitionId, latestState)) {
+                    && guard.requestLog(partitionId, latestState)) {
                 assignRole(latestImage, partitionId);
             }
         });
@@ -196,7 +196,7 @@ final class ReplicaSet {
             }
             return;
         }
-        if (guard.isLogMisplaced(partitionId, state)) {
+        if (guard.isLogProtected(partitionId, state)) {
             unassignedIds.add(partitionId);
             closeRole(partitionId, state.epoch());
             return;
@@ -339,7 +339,7 @@ final class ReplicaSet {
         PartitionState state = image.findPartition(partitionId);
         boolean removed = state == null
                 ? image.isTopicDeleted(partitionId.topicId())
-                : !isAssignedHere(state) && !guard.isLogMisplaced(partitionId, state);
+                : !isAssignedHere(state) && !guard.isLogProtected(partitionId, state);
         Replica replica = replicas.get(partitionId);
         if (!closed && removed && (replica == null || replica.getRole() == null)) {
             replicas.remove(partitionId);

@@ -1,5 +1,6 @@
 package io.epochlog.replication;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -13,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * R12: protects a log that is in another store than the metadata names. The controller moves only a replica that is outside the
- * ISR. For a member, an empty log on the named shard would pass as one with every committed record, so that replica stops.
+ * ISR. For a member, an empty log on the named shard would pass as one with every committed record. So a member of this
+ * incarnation stops. One of an earlier incarnation can have stores from before a move, and first registers its log as lost.
  * Confined to the state thread.
  */
 final class ShardGuard {
@@ -37,20 +39,36 @@ final class ShardGuard {
         return misplacedIds.size();
     }
 
-    /** Returns whether the metadata names this shard for an ISR member whose log is only in another store. */
-    boolean isLogElsewhere(PartitionId partitionId, PartitionState state) {
-        return state.findIsrMember(brokerId) != null
-                && !holders.isHolder(partitionId, shardIndex)
-                && holders.hasOtherHolder(partitionId, shardIndex);
+    /** Returns whether this shard, which the metadata names, may open the log. If not, the broker may register again. */
+    boolean requestLog(PartitionId partitionId, PartitionState state) {
+        BrokerIncarnation member = state.findIsrMember(brokerId);
+        if (member == null || !isLogElsewhere(partitionId)) {
+            return true;
+        }
+        return !member.equals(context.identity()) && context.plannedLosses().requestLoss(partitionId, member);
+    }
+
+    /** Returns whether this store must keep its log although the metadata names another shard, whose log may be new and empty. */
+    boolean isLogProtected(PartitionId partitionId, PartitionState state) {
+        BrokerIncarnation member = state.findIsrMember(brokerId);
+        return isLogMisplaced(partitionId, state)
+                || (member != null && isHeldForOtherShard(partitionId, state) && !member.equals(context.identity()));
+    }
+
+    private boolean isLogElsewhere(PartitionId partitionId) {
+        return !holders.isHolder(partitionId, shardIndex) && holders.hasOtherHolder(partitionId, shardIndex);
+    }
+
+    private boolean isHeldForOtherShard(PartitionId partitionId, PartitionState state) {
+        int namedIndex = state.getShardIndex(brokerId);
+        return namedIndex >= 0 && namedIndex != shardIndex && holders.isHolder(partitionId, shardIndex);
     }
 
     /** Returns whether this store has the only log of an ISR member for which the metadata names another shard. */
-    boolean isLogMisplaced(PartitionId partitionId, PartitionState state) {
+    private boolean isLogMisplaced(PartitionId partitionId, PartitionState state) {
         int namedIndex = state.getShardIndex(brokerId);
-        boolean misplaced = namedIndex >= 0
-                && namedIndex != shardIndex
+        boolean misplaced = isHeldForOtherShard(partitionId, state)
                 && state.findIsrMember(brokerId) != null
-                && holders.isHolder(partitionId, shardIndex)
                 && !holders.isHolder(partitionId, namedIndex);
         if (!misplaced) {
             misplacedIds.remove(partitionId);

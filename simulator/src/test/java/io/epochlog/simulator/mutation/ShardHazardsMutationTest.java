@@ -40,7 +40,15 @@ final class ShardHazardsMutationTest {
                 "electionKeepsTheLogsOfAShard",
                 omitShardsInElections(),
                 skipTransitionCheck(),
-                Patch.overrideResult("replication.ShardGuard#isLogMisplaced -> isHolder", false)),
+                Patch.overrideResult("replication.ShardGuard#isHeldForOtherShard -> isHolder", false)),
+        EMPTY_LOG_IS_NOT_REGISTERED_AS_LOST(
+                "emptyLogOfRestoredBrokerIsFlaggedAsLostAfterRecovery",
+                Patch.replaceCall(
+                        "replication.ShardGuard#requestLog -> requestLoss",
+                        (code, _) -> code.pop2().pop().iconst_1())),
+        RESTORED_LOG_IS_DELETED_BEFORE_THE_ELECTION(
+                "brokerThatIsRestoredToBeforeItsMoveReportsAndKeepsItsLog",
+                Patch.overrideResult("replication.ShardGuard#isLogProtected -> equals", true)),
         RECEIVED_IMAGE_COUNTS_AS_APPLIED(
                 "deletionWaitsUntilTheShardOfAMemberHasAppliedIt",
                 Patch.replaceCall(

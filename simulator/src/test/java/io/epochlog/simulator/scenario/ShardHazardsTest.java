@@ -18,10 +18,15 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What can go wrong between the shards of one broker and its link to the controllers. */
@@ -43,15 +48,44 @@ final class ShardHazardsTest {
         scenario.runForMs(10_000);
 
         for (int brokerId : List.of(B, C)) {
-            BrokerNode node = scenario.getBroker(brokerId).node();
-            assertThat(node.listShardIndexes().stream()
-                            .map(node::getStore)
-                            .map(store -> store.findLog(partitionId))
-                            .filter(Objects::nonNull))
+            assertThat(listLogEndOffsets(brokerId))
                     .as("logs of brokerId=%d", brokerId)
-                    .extracting(PartitionLog::getLogEndOffset)
                     .containsExactly(1L);
         }
+    }
+
+    /** After the power loss the election needs every report, also that of the shard whose store has no log. */
+    @Test
+    void brokerThatIsRestoredToBeforeItsMoveReportsAndKeepsItsLog() {
+        restoreBrokerToBeforeMove();
+
+        scenario.startBrokers(A, B);
+        scenario.waitUntil(() -> listLogEndOffsets(A).contains(0L));
+        scenario.runForMs(3_000);
+        assertThat(listLogEndOffsets(A)).containsExactly(1L, 0L);
+
+        scenario.recoverBrokers(C);
+        scenario.waitUntil(() -> listLogEndOffsets(A).equals(List.of(2L)));
+    }
+
+    /** Recovered controllers have no WAL positions that would reveal the restored stores. */
+    @Test
+    void emptyLogOfRestoredBrokerIsFlaggedAsLostAfterRecovery() {
+        restoreBrokerToBeforeMove();
+        scenario.cluster.restoreControllers(Map.of());
+        List.of(A, B, C).forEach(scenario.cluster::startNode);
+        scenario.waitUntil(() -> scenario.cluster.getRunningBrokers().size() == 3);
+        assertThat(scenario.getBroker(A).node().getController().isLogLost(partitionId))
+                .isFalse();
+        CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, Set.of(), 300);
+        scenario.waitUntil(recovery::isDone);
+        assertThat(recovery).isCompleted();
+        scenario.cluster.endRecovery();
+
+        scenario.waitUntil(() -> listLogEndOffsets(A).contains(0L));
+        assertThat(scenario.getBroker(A).node().getController().isLogLost(partitionId))
+                .isTrue();
+        scenario.waitUntil(() -> listLogEndOffsets(A).equals(List.of(2L)));
     }
 
     @Test
@@ -142,6 +176,33 @@ final class ShardHazardsTest {
         assertThat(leaderCounts).containsExactly(0L);
         assertThat(scenario.getImage().findPartition(partitionId).findIsrMember(A))
                 .isNull();
+    }
+
+    /** Leaves all brokers down. The old shard of broker A then has the first of two records. */
+    private void restoreBrokerToBeforeMove() {
+        sharded.commitRecords(100, partitionId.index());
+        // A new disk has all logs flagged as lost, until it stores an image in which they have joined their ISRs.
+        scenario.runForMs(5_000);
+        SimulatedNode node = scenario.getNode(A);
+        List<SimulatedDisk.Snapshot> snapshots = IntStream.range(0, ShardedScenario.SHARD_COUNT)
+                .mapToObj(shardIndex -> node.getDisk(shardIndex).captureSnapshot())
+                .toList();
+        sharded.moveReplica(partitionId.index(), SHARD_INDEX + 1);
+        sharded.commitRecords(100, partitionId.index());
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        for (int shardIndex = 0; shardIndex < snapshots.size(); shardIndex++) {
+            node.getDisk(shardIndex).restoreBlockSnapshot(snapshots.get(shardIndex));
+        }
+    }
+
+    private List<Long> listLogEndOffsets(int brokerId) {
+        BrokerNode node = scenario.getBroker(brokerId).node();
+        return node.listShardIndexes().stream()
+                .map(node::getStore)
+                .map(store -> store.findLog(partitionId))
+                .filter(Objects::nonNull)
+                .map(PartitionLog::getLogEndOffset)
+                .toList();
     }
 
     private void stallShard(int brokerId, long durationMs) {
