@@ -269,6 +269,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A replacement's registration passed for the fencing of a running ISR](bug-replacement-fenced-running-isr.md)
 - [A replacement's registration let the old leader state an old high watermark](bug-replacement-registration.md)
 - [An acknowledged change was executed again, after a later one](bug-replayed-change.md)
+- [A restarted broker with several shards was marked slow](bug-restarted-broker-marked-slow.md)
 - [`quarantine restore` succeeded before the records were quarantined](bug-restore-before-truncation.md)
 - [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
 - [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)

@@ -20,6 +20,14 @@ final class FollowerComparison {
     private static final long MIN_SLOW_DELAY_MS = 30;
     private static final int MIN_SLOW_RATIO = 3;
 
+    /**
+     * A restarted follower runs uncompiled code for about 15 s, and its delay is then up to five times that of the others. Its
+     * {@code WarmUpPeriod} covers that only if it saturates all its cores (journal/bug-restarted-broker-marked-slow.md).
+     */
+    private static final int COLD_WINDOW_COUNT = 45;
+
+    private static final long MIN_COLD_DELAY_MS = 150;
+
     /** The lower thresholds for a follower that the metadata already marks. */
     private static final long MIN_MARKED_DELAY_MS = 20;
 
@@ -63,9 +71,17 @@ final class FollowerComparison {
                     .anyMatch(rank -> entry.meter.getDelayMs(rank)
                             >= Math.max(MIN_MARKED_DELAY_MS, MIN_MARKED_RATIO * getMaxDelayMs(peers, rank)));
         }
+        long minDelayMs = isCold(entry.meter, peers) ? MIN_COLD_DELAY_MS : MIN_SLOW_DELAY_MS;
         // An overload can reach the peers one window later.
         return entry.meter.getUnexpectedDelayMs(MIN_SLOW_WINDOW_COUNT)
-                >= Math.max(MIN_SLOW_DELAY_MS, MIN_SLOW_RATIO * getMaxDelayMs(peers, MIN_SLOW_WINDOW_COUNT - 1));
+                >= Math.max(minDelayMs, MIN_SLOW_RATIO * getMaxDelayMs(peers, MIN_SLOW_WINDOW_COUNT - 1));
+    }
+
+    /** Followers that started together are equally cold, and so comparable. */
+    private static boolean isCold(DelayMeter meter, List<DelayMeter> peers) {
+        return meter.getWindowCount() < COLD_WINDOW_COUNT
+                && peers.stream()
+                        .anyMatch(peer -> peer.getWindowCount() > meter.getWindowCount() + MIN_SLOW_WINDOW_COUNT);
     }
 
     private static long getMaxDelayMs(List<DelayMeter> meters, int rank) {

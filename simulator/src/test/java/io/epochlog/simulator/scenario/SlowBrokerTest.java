@@ -156,6 +156,24 @@ final class SlowBrokerTest {
     }
 
     @Test
+    void restartedBrokerIsMarkedForAModerateDelayOnlyAfterItsWarmUp() {
+        restartUnderLoad(B);
+        startSlowdown(B, Slowdown.STARVED_CPU);
+        scenario.runForMs(30_000);
+        assertThat(scenario.cluster.getCount(DEMOTIONS)).isZero();
+
+        simulation.runUntil(() -> isExcluded(B), 20_000);
+    }
+
+    @Test
+    void restartedBrokerThatFreezesIsMarkedAtOnce() {
+        restartUnderLoad(B);
+        startSlowdown(B, Slowdown.FREEZES);
+
+        simulation.runUntil(() -> isExcluded(B), 9_000);
+    }
+
+    @Test
     void atMostAFifthOfTheBrokersIsMarked() {
         startLoad();
         List.of(1, 4, 7).forEach(brokerId -> startSlowdown(brokerId, Slowdown.SLOW_DISK));
@@ -179,6 +197,14 @@ final class SlowBrokerTest {
     private void startLoad() {
         IntStream.range(0, BROKER_COUNT).forEach(this::appendNextBatch);
         scenario.runForMs(4_000);
+    }
+
+    private void restartUnderLoad(int brokerId) {
+        startLoad();
+        scenario.getNode(brokerId).kill();
+        scenario.runForMs(2_000);
+        scenario.startBrokers(brokerId);
+        scenario.waitUntil(scenario.cluster::isHealthy);
     }
 
     private void appendNextBatch(int partitionIndex) {
