@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A producer without linger sends the same requests, so pacing starts as a probe. It continues only if it raises the byte rate, or
  * relieves a saturated broker. Pauses end at multiples of the wall clock, so that all brokers pace a producer together
  * (journal/backlog-collapse.md). Confined to the connection's thread.
+ *
+ * <p>Off unless {@code produce.pacing.enable} is set, because the probes pause healthy producers with {@code linger.ms=0}. Under
+ * overload it served a tenth more from exhausted stock producers, and twice as much from light ones. Turn it on where all Java
+ * producers linger and their {@code buffer.memory} cannot be raised (the same journal entry).
  */
 public final class ProducerPacer {
     /** A request with fewer batches shows nothing about linger. */

@@ -83,7 +83,10 @@ public abstract class ClientState implements ClientSession {
     /** Takes each Produce request. See {@link ProducerPacer#isPremature}. */
     public void recordProduceRequest(int sizeBytes, boolean premature) {
         EventLoop loop = context.getLoop();
-        if (pacer == null && premature && profile.hasBehavior(ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS)) {
+        if (pacer == null
+                && premature
+                && context.settings().producerPacingEnabled()
+                && profile.hasBehavior(ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS)) {
             pacer = new ProducerPacer(clientId, loop.getEventMs());
         }
         if (pacer != null

@@ -16,6 +16,7 @@ import java.util.TreeMap;
  * @param maxFetchBytes caps the {@code maxBytes} of a Fetch request
  * @param maxColdReadBytes bytes that disk reads for consumers and their results may hold at once
  * @param maxFetchPacingMs the longest time from a record's arrival to its response to a caught-up consumer; 0 disables pacing
+ * @param producerPacingEnabled whether {@code ProducerPacer} throttles producers
  * @param controllerTimeoutMs how long a request without a timeout of its own waits for the controller
  * @param brokerConfig what DescribeConfigs shows for this broker; it must hold no secret
  * @param maxRequestEntries the most partitions, topics, groups and other array elements in one request
@@ -29,7 +30,7 @@ public record KafkaApiSettings(
         int maxFetchBytes,
         long maxColdReadBytes,
         int maxFetchPacingMs,
-
+        boolean producerPacingEnabled,
         long controllerTimeoutMs,
         Map<String, String> brokerConfig,
         int maxRequestEntries,
@@ -45,6 +46,7 @@ public record KafkaApiSettings(
             8 * MIB,
             16 * MIB,
             60,
+            false,
             5_000,
             Map.of(),
             50_000,
@@ -55,18 +57,23 @@ public record KafkaApiSettings(
     }
 
     public KafkaApiSettings withBrokerConfig(Map<String, String> config) {
-        return createCopy(maxFetchPacingMs, config, security);
+        return createCopy(maxFetchPacingMs, producerPacingEnabled, config, security);
     }
 
     public KafkaApiSettings withSecurity(SecuritySettings newSecurity) {
-        return createCopy(maxFetchPacingMs, brokerConfig, newSecurity);
+        return createCopy(maxFetchPacingMs, producerPacingEnabled, brokerConfig, newSecurity);
     }
 
     public KafkaApiSettings withMaxFetchPacingMs(int pacingMs) {
-        return createCopy(pacingMs, brokerConfig, security);
+        return createCopy(pacingMs, producerPacingEnabled, brokerConfig, security);
     }
 
-    private KafkaApiSettings createCopy(int pacingMs, Map<String, String> config, SecuritySettings newSecurity) {
+    public KafkaApiSettings withProducerPacing() {
+        return createCopy(maxFetchPacingMs, true, brokerConfig, security);
+    }
+
+    private KafkaApiSettings createCopy(
+            int pacingMs, boolean pacesProducers, Map<String, String> config, SecuritySettings newSecurity) {
         return new KafkaApiSettings(
                 maxRequestBytes,
                 maxDecompressedBytes,
@@ -76,6 +83,7 @@ public record KafkaApiSettings(
                 maxFetchBytes,
                 maxColdReadBytes,
                 pacingMs,
+                pacesProducers,
                 controllerTimeoutMs,
                 config,
                 maxRequestEntries,

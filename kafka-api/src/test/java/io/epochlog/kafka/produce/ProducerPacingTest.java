@@ -22,8 +22,7 @@ import org.junit.jupiter.api.Test;
 class ProducerPacingTest {
     private static final int PARTITION_COUNT = 4;
 
-    private final TestCluster cluster = new TestCluster(KafkaApiSettings.DEFAULTS, StorageSettings.DEFAULTS);
-    private final Topic topic = cluster.createTopic("events", PARTITION_COUNT);
+    private KafkaApiSettings settings = KafkaApiSettings.DEFAULTS.withProducerPacing();
 
     @Test
     void javaProducerWithPrematureBatchesIsProbedAndReleased() {
@@ -31,6 +30,12 @@ class ProducerPacingTest {
         assertThat(throttleTimesMs.subList(0, 50)).containsOnly(0);
         assertThat(throttleTimesMs.subList(70, 120)).allMatch(timeMs -> timeMs >= 8 && timeMs < 40);
         assertThat(throttleTimesMs.subList(140, 170)).containsOnly(0);
+    }
+
+    @Test
+    void producerWithoutLingerIsNotThrottledByDefault() {
+        settings = KafkaApiSettings.DEFAULTS;
+        assertThat(sendRequests("apache-kafka-java", 2)).containsOnly(0);
     }
 
     @Test
@@ -44,11 +49,13 @@ class ProducerPacingTest {
     }
 
     private List<Integer> sendRequests(String softwareName, long intervalMs) {
+        TestCluster cluster = new TestCluster(settings, StorageSettings.DEFAULTS);
+        Topic topic = cluster.createTopic("events", PARTITION_COUNT);
         TestClient client = cluster.connectClient(1);
         client.callApi(new ApiVersionsRequestData().setClientSoftwareName(softwareName), ApiVersionsResponseData.class);
         int requestCount = 170;
         for (int sequence = 0; sequence < requestCount; sequence++) {
-            client.sendRequest(createRequest(sequence));
+            client.sendRequest(createRequest(topic, sequence));
             cluster.simulation.runForMs(intervalMs);
         }
         List<Integer> throttleTimesMs = new ArrayList<>();
@@ -62,7 +69,7 @@ class ProducerPacingTest {
         return throttleTimesMs;
     }
 
-    private ProduceRequestData createRequest(int sequence) {
+    private static ProduceRequestData createRequest(Topic topic, int sequence) {
         ProduceRequestData request = Requests.createProduce(topic, 0, Requests.createBatch(sequence, 1, 100));
         request.topicData()
                 .iterator()

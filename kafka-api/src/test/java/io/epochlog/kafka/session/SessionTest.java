@@ -48,6 +48,7 @@ class SessionTest {
             1 << 20,
             1 << 20,
             30,
+            false,
             1_000,
             Map.of(),
             50_000,

@@ -230,6 +230,11 @@ public final class Catalog {
                 createRange("bytes", MIB, 64 * GIB),
                 "Unanswered requests, over all connections, at which producers are paused.");
         api.expose(
+                "produce.pacing.enable",
+                "producerPacingEnabled",
+                ValueType.BOOLEAN,
+                "Throttles Java producers that seem to have exhausted buffer.memory, so that their batches grow again. It also delays fast producers with linger.ms=0.");
+        api.expose(
                 "fetch.max.bytes",
                 "maxFetchBytes",
                 createRange("bytes", KIB, 64 * MIB),
@@ -247,7 +252,7 @@ public final class Catalog {
                 "storage.cache.bytes",
                 "cacheBytes",
                 createRange("bytes", 4 * MIB, 1024 * GIB),
-                "The off-heap cache of recent records, allocated as it fills. Keep MaxDirectMemorySize 512 MiB above it.");
+                "Each shard's off-heap cache of recent records, allocated as it fills. A broker whose caches cannot fit into memory does not start.");
         storage.expose(
                 "storage.checkpoint.interval.bytes",
                 "checkpointIntervalBytes",
