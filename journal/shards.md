@@ -26,6 +26,23 @@ Netty's io_uring channels lose events after `deregister` and `register` on anoth
 The mutation for wrong routing first stopped the controller, whose own invariant forbids a member's move. It now disables that check too. With both disabled,
 the brokers keep their logs; with either half of `ShardGuard` disabled as well, the scenario fails.
 
+## Memory
+
+The caches are allocated outside the JVM's limits as they fill, so too many shards started, and the kernel would have killed the broker later.
+`MemoryLimit` refuses what cannot fit even with the initial heap: that heap, 128 MiB, and each cache with 32 MiB. For one shard that is 960 MiB, against a
+measured RSS of 994. Requiring the heap's limit instead would refuse brokers that run well in 2 GiB. The check precedes the creation of the directories, or `auto` would
+keep a refused count. The limit comes from the JVM, which reads the control group; no test sets a real one.
+
+## A disk that fails in each recovery
+
+Such a disk passed the test write, so the broker exited at each start.
+
+| Option | Verdict |
+|---|---|
+| Catch the error, and continue without that store | Leaves the threads of a half-opened store, and misses the first syncs after the recovery |
+| Record the failure in shard 0's directory, and start without the shard | One transient error would leave a healthy shard offline |
+| The same, from the second failure in a row (`ShardFailures`) | Built. It costs two restarts, and covers every I/O error that ends the process |
+
 ## Measurements
 
 `dovecote`, light clients, 32 AMD EPYC cores, three brokers on six cores each or 18 on one each, tmpfs. Every run verified every record. *Wait* is the time for

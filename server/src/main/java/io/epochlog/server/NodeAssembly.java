@@ -111,7 +111,7 @@ final class NodeAssembly {
         directories = ShardDirectories.openDirectories(
                 disk,
                 entries.subList(1, entries.size()),
-                config.isBroker() ? new ShardCountPolicy(config, disk) : _ -> 1);
+                config.isBroker() ? new ShardCountPolicy(config, disk, MemoryLimit.measureLimit()) : _ -> 1);
         try (var _ = new NativeLibraryDirectory(config.getDataDirectory())) {
             security = NodeSecurity.load(config);
             transport = config.selectTransport();
@@ -158,11 +158,19 @@ final class NodeAssembly {
     }
 
     private void addShard(int shardIndex, FileDisk disk) {
-        IoLoop loop = startIoLoop(NodeRuntime.formatThreadName("state", shardIndex));
+        Consumer<Throwable> shardFailureHandler = failure -> {
+            try {
+                directories.failures().recordFailure(shardIndex, failure);
+            } finally {
+                failureHandler.accept(failure);
+            }
+        };
+        IoLoop loop = IoLoop.start(NodeRuntime.formatThreadName("state", shardIndex), transport, shardFailureHandler);
         shardLoops.put(shardIndex, loop);
         shardRuntimes.add(runtime.createShardRuntime(
                 shardIndex,
                 loop,
+                new WorkerThreads(shardFailureHandler),
                 disk,
                 openProofDirectory(disk),
                 network.createShardNetwork(shardIndex, loop),

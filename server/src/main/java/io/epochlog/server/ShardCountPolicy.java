@@ -6,6 +6,7 @@ import io.epochlog.runtime.disk.Disk;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.disk.ShardDirectories;
+import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.file.IdentityFiles;
 import java.io.IOException;
@@ -13,7 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns {@code shard.count} into the number of shards that a broker starts with. */
-record ShardCountPolicy(NodeConfig config, Disk firstDisk) implements ShardDirectories.CountPolicy {
+record ShardCountPolicy(NodeConfig config, Disk firstDisk, MemoryLimit memoryLimit)
+        implements ShardDirectories.CountPolicy {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardCountPolicy.class);
 
     @Override
@@ -25,8 +27,11 @@ record ShardCountPolicy(NodeConfig config, Disk firstDisk) implements ShardDirec
             LOGGER.warn(
                     "Starting with one shard instead of shardCount={}, which takes effect at the first start after 'cluster finalize-upgrade'",
                     shardCount);
-            return 1;
+            shardCount = 1;
         }
+        // Before the directories exist, because auto never selects fewer shards than those.
+        memoryLimit.checkShardsFit(
+                shardCount, config.applySettings(StorageSettings.DEFAULTS).cacheBytes());
         return shardCount;
     }
 

@@ -1,7 +1,9 @@
 package io.epochlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.runtime.OperatorException;
 import io.epochlog.runtime.disk.Disk;
 import io.epochlog.server.config.NodeConfig;
 import io.epochlog.storage.DirectoryOpener;
@@ -16,6 +18,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ShardCountPolicyTest {
+    private static final long MIB = 1 << 20;
+
     private final Disk disk = new SimulatedDisk(1);
 
     @Test
@@ -23,6 +27,15 @@ class ShardCountPolicyTest {
         assertThat(createPolicy("auto", "/a").selectCount(1)).isEqualTo(1);
         assertThat(createPolicy("auto", "/a,/b").selectCount(1)).isEqualTo(2);
         assertThat(createPolicy("auto", "/a,/b").selectCount(5)).isEqualTo(5);
+    }
+
+    @Test
+    void refusesShardsWhoseCachesCannotFitIntoMemory() throws IOException {
+        assertThat(createPolicy("7", "/a").selectCount(1)).isEqualTo(7);
+        assertThatThrownBy(() -> createPolicy("8", "/a").selectCount(1))
+                .isInstanceOf(OperatorException.class)
+                .hasMessageContainingAll("shard.count=8", "storage.cache.bytes=503316480", "4544 MiB", "has 4096 MiB");
+        assertThatThrownBy(() -> createPolicy("auto", "/a").selectCount(8)).hasMessageContaining("shard.count=8");
     }
 
     /** Feature version 1 stores no image. */
@@ -48,6 +61,7 @@ class ShardCountPolicyTest {
                 directories,
                 "shard.count",
                 shardCount);
-        return new ShardCountPolicy(new NodeConfig(entries, Path.of("/")), disk);
+        return new ShardCountPolicy(
+                new NodeConfig(entries, Path.of("/")), disk, new MemoryLimit(4096 * MIB, 320 * MIB));
     }
 }

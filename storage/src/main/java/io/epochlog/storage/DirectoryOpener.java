@@ -29,6 +29,7 @@ public final class DirectoryOpener {
             DataDirectory.SCRUB + FileIo.TEMPORARY_SUFFIX,
             DataDirectory.SHARD_COUNT,
             DataDirectory.SHARD_COUNT + FileIo.TEMPORARY_SUFFIX,
+            DataDirectory.SHARD_FAILURES,
             DataDirectory.WAL,
             DataDirectory.LOGS,
             DataDirectory.QUARANTINE);

@@ -88,6 +88,7 @@ public final class SimulatedNode {
         return runtime.createShardRuntime(
                 shardIndex,
                 shard.getLoop(),
+                runtime.threads(),
                 getDisk(shardIndex),
                 new ShardProofs(host, shardIndex),
                 shard,

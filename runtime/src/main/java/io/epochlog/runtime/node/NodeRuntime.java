@@ -71,6 +71,7 @@ public record NodeRuntime(
     public NodeRuntime createShardRuntime(
             int index,
             EventLoop shardLoop,
+            ThreadSource shardThreads,
             Disk shardDisk,
             ProofDirectory shardProofs,
             PeerNetwork shardNetwork,
@@ -80,7 +81,7 @@ public record NodeRuntime(
                 index,
                 processId,
                 shardLoop,
-                new ShardThreads(threads, index),
+                new ShardThreads(shardThreads, index),
                 shardDisk,
                 shardProofs,
                 shardNetwork,

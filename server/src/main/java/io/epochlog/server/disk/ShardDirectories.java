@@ -23,10 +23,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param disks those of the online shards, by index
  */
-public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disks) {
+public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disks, ShardFailures failures) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardDirectories.class);
     private static final long PROBE_TIMEOUT_MS = 10_000;
 
@@ -51,8 +47,8 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
     }
 
     /**
-     * Finds, creates and locks the directories. A shard is offline if its directory cannot be written, or if it is absent while an
-     * entry is unusable. Blocks.
+     * Finds, creates and locks the directories. A shard is offline if its directory cannot be written, if it is absent while an
+     * entry is unusable, or after repeated {@link ShardFailures}. Blocks.
      *
      * @param furtherEntries the entries of {@code data.directory} after that of {@code firstDisk}
      */
@@ -77,16 +73,17 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
                 firstDisk.replaceFile(DataDirectory.SHARD_COUNT, StandardCharsets.US_ASCII.encode(shardCount + "\n"));
             }
             boolean allEntriesUsable = indexesByEntry.size() > furtherEntries.size();
+            ShardFailures failures = ShardFailures.consumeRecord(firstDisk.getRoot());
             SortedMap<Integer, FileDisk> disks = new TreeMap<>(Map.of(0, firstDisk));
             for (int shardIndex = 1; shardIndex < shardCount; shardIndex++) {
                 if (!paths.containsKey(shardIndex) && (allEntriesUsable || shardIndex >= recordedCount)) {
                     paths.put(shardIndex, assignEntry(indexesByEntry, firstDisk.getRoot(), shardIndex));
                 }
-                openShard(shardIndex, paths.get(shardIndex), disks);
+                openShard(shardIndex, failures.hasFailedRepeatedly(shardIndex) ? null : paths.get(shardIndex), disks);
             }
             disks.values()
                     .forEach(disk -> disk.setShares(countStores(disks.values(), disk.getFileStore()), disks.size()));
-            return new ShardDirectories(shardCount, disks);
+            return new ShardDirectories(shardCount, disks, failures);
         } catch (IOException failure) {
             throw new OperatorException(
                     "cannot prepare the shards in data.directory=" + firstDisk.getRoot() + ": " + failure, failure);
@@ -212,21 +209,7 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
         return lockFile;
     }
 
-    /** Returns nothing if {@code probe} fails or hangs. Its thread is then left behind. */
     private static <T> Optional<T> probeDisk(Path path, Callable<T> probe) {
-        FutureTask<T> task = new FutureTask<>(probe);
-        Thread.ofPlatform().daemon().name("disk-probe").start(task);
-        try {
-            return Optional.of(task.get(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
-        } catch (ExecutionException | TimeoutException failure) {
-            LOGGER.error(
-                    "Cannot use directory={}: {}",
-                    path,
-                    Objects.requireNonNullElse(failure.getCause(), failure).toString());
-            return Optional.empty();
-        } catch (InterruptedException interruption) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("interrupted while probing directory=" + path, interruption);
-        }
+        return DiskProbe.runProbe(path, PROBE_TIMEOUT_MS, probe);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.runtime.OperatorException;
 import io.epochlog.storage.file.DataDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShardDirectoriesTest {
+    private static final Throwable DISK_FAILURE = new UncheckedIOException(new IOException("Input/output error"));
+
     private final Path first;
     private final Path second;
     private final List<FileDisk> openDisks = new ArrayList<>();
@@ -79,6 +82,39 @@ class ShardDirectoriesTest {
     void shardWhoseDirectoryCannotBeWrittenIsOffline() throws IOException {
         Files.createDirectories(second.resolve("shard-1").resolve(FileDisk.LOCK_FILE));
         assertThat(openDirectories(_ -> 3, second).listOfflineShardIndexes()).containsExactly(1);
+    }
+
+    @Test
+    void shardsThatStopTheBrokerRepeatedlyAreOfflineForOneStart() throws IOException {
+        for (int shardIndex : List.of(1, 3, 1, 3)) {
+            ShardDirectories directories = openDirectories(_ -> 4, second);
+            assertThat(directories.disks()).containsKey(shardIndex);
+            // Several threads of a shard can fail before the process ends.
+            directories.failures().recordFailure(shardIndex, DISK_FAILURE);
+            directories.failures().recordFailure(shardIndex, DISK_FAILURE);
+        }
+        assertThat(openDirectories(_ -> 4, second).listOfflineShardIndexes()).containsExactly(1, 3);
+        assertThat(openDirectories(_ -> 4, second).listOfflineShardIndexes()).isEmpty();
+    }
+
+    @Test
+    void otherFailuresAndADamagedRecordLeaveShardsOnline() throws IOException {
+        for (int count = 0; count < ShardFailures.MAX_FAILURE_COUNT; count++) {
+            openDirectories(_ -> 2).failures().recordFailure(1, new IllegalStateException("violated invariant"));
+        }
+        assertThat(openDirectories(_ -> 2).listOfflineShardIndexes()).isEmpty();
+
+        Files.write(first.resolve(DataDirectory.SHARD_FAILURES), new byte[] {-1, '\n', '0', '\n', '0', '\n'});
+        assertThat(openDirectories(_ -> 2).listOfflineShardIndexes()).isEmpty();
+    }
+
+    @Test
+    void refusedCountCreatesNoShard() {
+        assertThatThrownBy(() -> openDirectories(_ -> {
+                    throw new OperatorException("refused");
+                }))
+                .hasMessage("refused");
+        assertThat(first.toFile().list()).containsExactly(FileDisk.LOCK_FILE);
     }
 
     @Test

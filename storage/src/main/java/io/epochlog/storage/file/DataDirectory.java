@@ -15,6 +15,9 @@ public final class DataDirectory {
     /** In the directory of shard 0, unless the broker has only that shard. */
     public static final String SHARD_COUNT = "shard-count";
 
+    /** Beside {@link #SHARD_COUNT}, from the failure of a further shard's disk until the next start. */
+    public static final String SHARD_FAILURES = "shard-failures";
+
     /** A file ID is the number of the checkpoint that created the file, followed by a counter of this many bits. */
     public static final int FILE_COUNTER_BITS = 24;
 

@@ -1,6 +1,7 @@
 package io.epochlog.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
@@ -40,6 +41,33 @@ class ShardedBrokerTest {
             cluster.killNode(1);
             load.waitForDelivery();
             cluster.startNode(1);
+            load.verifyHistory();
+        }
+    }
+
+    @Test
+    void servesWithoutADiskThatFailsDuringEachRecovery() throws Exception {
+        LocalCluster cluster = fixture.getCluster();
+        Path logsDirectory = cluster.getDirectory().getDataDirectory(0).resolve("shard-2/logs");
+        Path savedDirectory = cluster.getDirectory().root().resolve("saved-logs");
+        try (VerifiedLoad load = new VerifiedLoad(fixture)) {
+            cluster.killNode(0);
+            // A file in place of this directory passes the test write, and fails the recovery with an I/O error.
+            Files.move(logsDirectory, savedDirectory);
+            Files.createFile(logsDirectory);
+            for (int count = 0; count < 2; count++) {
+                assertThatThrownBy(() -> cluster.startNode(0)).hasMessageContaining("shardIndex=2");
+            }
+            cluster.startNode(0);
+            load.waitForDelivery();
+            assertThat(fixture.readMetric(0, "offline_shards")).isEqualTo(1);
+
+            cluster.killNode(0);
+            Files.delete(logsDirectory);
+            Files.move(savedDirectory, logsDirectory);
+            cluster.startNode(0);
+            cluster.waitUntilHealthy();
+            assertThat(fixture.readMetric(0, "offline_shards")).isZero();
             load.verifyHistory();
         }
     }
