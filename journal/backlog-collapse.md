@@ -16,7 +16,7 @@ experiments/backlog-collapse/measure-backlog.py . 6 11 9 rate_per_broker=450000 
   partitions_per_broker=16 producers_per_broker=4 producer.buffer.memory=268435456
 ```
 
-## 1. Producers run out of batch buffers (paced since)
+## 1. Producers run out of batch buffers (optionally paced)
 
 The workload sets `batch.size` to 512 KiB and leaves `buffer.memory` at 32 MiB, so a producer has 64 buffers. Once none is free, the Java
 client's rules, which the light client follows, send every open batch at once. With 48 partitions the next records then take a buffer
@@ -61,6 +61,25 @@ In the last run the backlog was written 20 s after the burst. Its slowest record
 - Rejected on paper: pacing only on a busy broker, because three producers collapsed at 38% utilization of the state thread; and pacing without a probe,
   because a producer with `linger.ms=0` sends the same requests. The price of the probe is that such a producer is paused for 128 ms in its first 0.2, 0.6, 2, 6 and 22 s, and then once a minute. Its p99 was not measured.
 - A producer with fewer than three partitions per broker is not recognized.
+
+### Why pacing is off by default
+
+A stock producer with free buffers, 200-byte records and 48 partitions, on three cores that it shared with three brokers. One run each, of 12 s; the last 6 count.
+
+```sh
+java -Dlogback.configurationFile=experiments/large-groups/logback.xml -cp "$(bin/build-jars)/*" \
+  experiments/backlog-collapse/HealthyProducer.java 127.0.0.1:9092 TOPIC 0 30000 12
+```
+
+| `linger.ms` | Records per second | Longest throttle time with pacing, ms | p99 with pacing, ms | Without |
+|---|---|---|---|---|
+| 0 | 5,000 | 39 | 19.1 | 5.2 |
+| 0 | 30,000 | 39; 58 in an earlier run | 21.9 | 11.2 |
+| 5 | 30,000 | 0 | 11.4 | 12.0 |
+
+A linger of 0 is the default of Java clients before 4.0, and a saturated broker paces such a producer permanently. The requests alone do not tell it from an exhausted one.
+Probing only while commits take 32 ms would still pause it on a broker with one core. Stock producers gained only a tenth, and a larger `buffer.memory` gains more,
+so pacing now needs `produce.pacing.enable`.
 
 ## 2. Checkpoints ended in the middle of a WAL file (fixed)
 
