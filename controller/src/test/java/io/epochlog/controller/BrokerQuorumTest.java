@@ -339,7 +339,6 @@ class BrokerQuorumTest {
                         cluster.raftSettings,
                         Map.of(1, new Endpoint("localhost", 1)),
                         Set.of(),
-                        false,
                         300));
     }
 

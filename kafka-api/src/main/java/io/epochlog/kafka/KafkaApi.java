@@ -143,6 +143,7 @@ public final class KafkaApi {
                 new LeaderResolver(runtime.loop(), controller, replicas),
                 replicas.getTransactionParticipants(),
                 replicas.getRetentionChannel(),
+                replicas.findRemoteStorage(),
                 MemoryBudget.createBudget(settings, runtime.metrics()),
                 new RefusalLog(runtime, shared),
                 new RequestLatencies(runtime.metrics()),

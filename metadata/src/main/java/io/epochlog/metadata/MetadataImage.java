@@ -121,6 +121,12 @@ public final class MetadataImage {
                 || getGenerationHistory().containsImage(activationId, imageIndex, /* acceptsPruned= */ true);
     }
 
+    /** Like {@link #descendsFrom(long, long)}, but false for an image that a recovery has lost, or that is too old to be checked. */
+    public boolean containsImage(long activationId, long imageIndex) {
+        return listGenerationHistories().stream()
+                .anyMatch(generation -> generation.containsImage(activationId, imageIndex, /* acceptsPruned= */ false));
+    }
+
     public GenerationHistory getGenerationHistory() {
         return history.getCurrentGeneration(index);
     }

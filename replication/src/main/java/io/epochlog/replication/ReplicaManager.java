@@ -143,6 +143,11 @@ public final class ReplicaManager implements LocalReplicas {
         remoteStorage = storage;
     }
 
+    @Override
+    public @Nullable RemoteStorage findRemoteStorage() {
+        return remoteStorage;
+    }
+
     public PlannedLosses getPlannedLosses() {
         return plannedLosses;
     }

@@ -44,11 +44,7 @@ public final class PeerCommands {
 
     /** Uses the data directory of the stopped controller that {@code configFile} describes. */
     public static ClusterRecovery.Result recoverMetadata(
-            Path configFile,
-            Map<Integer, Endpoint> brokers,
-            Set<Integer> lostBrokerIds,
-            boolean bucketExclusive,
-            long timeoutMs)
+            Path configFile, Map<Integer, Endpoint> brokers, Set<Integer> lostBrokerIds, long timeoutMs)
             throws IOException, InterruptedException {
         NodeConfig config = NodeConfig.readConfig(configFile, System.getenv());
         if (config.isBroker()) {
@@ -59,7 +55,6 @@ public final class PeerCommands {
                 config.applySettings(RaftSettings.DEFAULTS),
                 brokers,
                 lostBrokerIds,
-                bucketExclusive,
                 timeoutMs);
         try (FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory())) {
             return runCommand(config, timeoutMs, (loop, network) -> {

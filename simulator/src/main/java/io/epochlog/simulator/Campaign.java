@@ -48,6 +48,7 @@ public final class Campaign {
             "tiering_read_bytes_total",
             "tiering_deleted_objects_total",
             "tiering_state_downloads_total",
+            "copies_on_shared_bucket",
             "group_compactions_total",
             "transaction_timeouts_total",
             "transaction_orphans_total",

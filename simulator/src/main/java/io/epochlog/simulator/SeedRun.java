@@ -163,6 +163,12 @@ public final class SeedRun {
         }
         if (tiering != null) {
             tiering.awaitCompleteBucket(RECOVERY_TIMEOUT_MS);
+            if (tiering.drawCopy()) {
+                actors.forEach(actor -> actor.setStopped(false));
+                tiering.runCopy(topic);
+                awaitQuiescence();
+                tiering.awaitCompleteBucket(RECOVERY_TIMEOUT_MS);
+            }
         }
         checkQuarantines(topic);
         if (topic.config().isCompacted() && random.nextInt(4) == 0) {
@@ -362,6 +368,7 @@ public final class SeedRun {
                 counts.merge(Campaign.CONSUMER_DIVERGENCES, consumer.getDivergenceCount(), Long::sum);
             }
         }
+        counts.put("copies_on_shared_bucket", tiering == null ? 0 : tiering.getCopyCount());
         counts.put(variant.getCounterName(cluster.getImage().getFeatureVersion()), 1L);
         counts.put("runs_with_controllers_" + layout.name().toLowerCase(Locale.ROOT), 1L);
         counts.put(cluster.hasShards() ? "runs_with_shards" : "runs_without_shards", 1L);

@@ -1,9 +1,12 @@
 package io.epochlog.simulator;
 
+import io.epochlog.metadata.Topic;
+import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.BucketChecker;
 import io.epochlog.simulator.check.PromiseViolation;
 import io.epochlog.simulator.check.ReplicaChecker;
+import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.simulator.cluster.StorageVariant;
 import io.epochlog.testkit.SimulatedObjectStore;
@@ -22,6 +25,7 @@ final class TieringWorkload {
     private static final long FIRST_DEDICATED_SEED = 82_500_000;
 
     private static final long LAST_DEDICATED_SEED = 89_999_999;
+    private static final long OPERATOR_INTERVAL_MS = 300;
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -29,6 +33,7 @@ final class TieringWorkload {
     private final SimulatedObjectStore store;
     private final RandomGenerator random;
     private boolean faultsActive;
+    private long copyCount;
 
     /** Uses a generator of its own, so the other seeds keep their schedules. */
     TieringWorkload(SimulatedCluster cluster, ReplicaChecker replicaChecker) {
@@ -61,7 +66,40 @@ final class TieringWorkload {
                 "local.retention.bytes", String.valueOf(choice > 2 ? random.nextInt(3_000) : -2));
     }
 
+    /** Runs {@code cluster claim-bucket} whenever a broker names it as a remedy, as after a restore. */
+    static void startOperator(SimulatedCluster cluster) {
+        cluster.getSimulation().scheduleMs(OPERATOR_INTERVAL_MS, () -> {
+            for (SimulatedBroker broker : cluster.getRunningBrokers()) {
+                RemoteStorage storage =
+                        Objects.requireNonNull(broker.node().getReplicas(0).findRemoteStorage());
+                if (broker.node().listShardIndexes().stream()
+                        .map(shardIndex -> Objects.requireNonNull(
+                                broker.node().getReplicas(shardIndex).findRemoteStorage()))
+                        .flatMap(shard -> shard.listProblems().stream())
+                        .anyMatch(problem -> problem.contains("cluster claim-bucket"))) {
+                    broker.runtime().loop().execute(() -> storage.claimBucket(_ -> {}, _ -> {}));
+                }
+            }
+            startOperator(cluster);
+        });
+    }
+
+    /** A copy runs beside a quarter of the clusters that have uploaded something. */
+    boolean drawCopy() {
+        return random.nextInt(4) == 0
+                && !cluster.getImage().getRemote().pointers().isEmpty();
+    }
+
+    void runCopy(Topic topic) {
+        copyCount += SharedBucketFault.injectFault(cluster, topic, random) ? 1 : 0;
+    }
+
+    long getCopyCount() {
+        return copyCount;
+    }
+
     void startFaults() {
+        startOperator(cluster);
         faultsActive = true;
         // Uploads continue while the first forced election isolates its leader.
         simulation.scheduleMs(requiresForcedElection(simulation.getSeed()) ? 2_000 : 0, this::changeFaults);

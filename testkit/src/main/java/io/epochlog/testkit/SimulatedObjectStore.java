@@ -3,6 +3,7 @@ package io.epochlog.testkit;
 import io.epochlog.runtime.objectstore.ObjectStore;
 import io.epochlog.runtime.objectstore.ObjectStoreException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,11 @@ public final class SimulatedObjectStore implements ObjectStore {
 
     private final Simulation simulation;
     private final RandomGenerator random;
-    private final NavigableMap<String, ByteBuffer> objects = new TreeMap<>();
+    private final NavigableMap<String, ByteBuffer> objects;
+
+    /** This store and its views. */
+    private final List<SimulatedObjectStore> views;
+
     private final Map<Fault, Long> faultCounts = new EnumMap<>(Fault.class);
     private List<Fault> enabledFaults = List.of();
     private int faultPercent;
@@ -43,8 +48,24 @@ public final class SimulatedObjectStore implements ObjectStore {
     }
 
     public SimulatedObjectStore(Simulation simulation, long seed) {
+        this(simulation, seed, new TreeMap<>(), new ArrayList<>());
+    }
+
+    private SimulatedObjectStore(
+            Simulation simulation,
+            long seed,
+            NavigableMap<String, ByteBuffer> objects,
+            List<SimulatedObjectStore> views) {
         this.simulation = simulation;
+        this.objects = objects;
+        this.views = views;
         random = new SplittableRandom(seed);
+        views.add(this);
+    }
+
+    /** Returns the same bucket for the nodes of {@code other}, with faults of its own. */
+    public SimulatedObjectStore createView(Simulation other) {
+        return new SimulatedObjectStore(other, other.getSeed(), objects, views);
     }
 
     /** Gives {@code percent} of the later requests one of {@code faults}. */
@@ -65,6 +86,15 @@ public final class SimulatedObjectStore implements ObjectStore {
 
     /** Returns how many PUT and DELETE requests have taken effect. */
     public long getChangeCount() {
+        long count = 0;
+        for (SimulatedObjectStore view : views) {
+            count += view.changeCount;
+        }
+        return count;
+    }
+
+    /** Like {@link #getChangeCount}, without the requests to other views. */
+    public long getOwnChangeCount() {
         return changeCount;
     }
 

@@ -3,7 +3,9 @@ package io.epochlog.tiering;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /** Sequential composition of futures. */
@@ -12,6 +14,10 @@ final class Futures {
 
     static CompletableFuture<Void> createCompleted() {
         return completedFuture(null);
+    }
+
+    static Throwable unwrapFailure(Throwable failure) {
+        return failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
     }
 
     /** Runs {@code step} for each element after the previous one has succeeded. */

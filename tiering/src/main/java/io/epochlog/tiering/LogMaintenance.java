@@ -9,8 +9,10 @@ import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.Search;
+import io.epochlog.tiering.BucketClaims.Access;
 import io.epochlog.tiering.format.IndexEntry;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +75,12 @@ final class LogMaintenance {
         }
     }
 
+    /** Returns why uploads keep failing, or null. */
+    @Nullable
+    String findProblem() {
+        return uploadJob.findProblem();
+    }
+
     /** Returns the age of the oldest committed batch that is not uploaded, or 0. */
     long computeUploadAgeSeconds() {
         long nextOffset = uploader.getNextOffset(remoteLog.getPointer());
@@ -97,7 +105,11 @@ final class LogMaintenance {
     private CompletableFuture<Void> adoptLostPointer() {
         return markersChecked
                 ? Futures.createCompleted()
-                : commits.adoptLostPointer(leader.getEpoch(), lost -> !RemoteRestore.lacksUploadedRecords(log, lost))
+                : commits.adoptLostPointer(
+                                log,
+                                leader.getEpoch(),
+                                Access.WRITE,
+                                lost -> !RemoteRestore.lacksUploadedRecords(log, lost))
                         .thenRun(() -> markersChecked = true);
     }
 
@@ -193,9 +205,12 @@ final class LogMaintenance {
     }
 
     private CompletableFuture<Boolean> collectGarbage() {
-        return collector.runRound(durable).thenApply(_ -> {
-            nextCollectionMs = context.loop.getMonotonicMs() + context.settings.collectionIntervalMs();
-            return false;
-        });
+        return context.claims
+                .requireRecentAccess(Access.DELETE)
+                .thenCompose(_ -> collector.runRound(durable))
+                .thenApply(_ -> {
+                    nextCollectionMs = context.loop.getMonotonicMs() + context.settings.collectionIntervalMs();
+                    return false;
+                });
     }
 }

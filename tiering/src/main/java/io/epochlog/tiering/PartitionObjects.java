@@ -61,6 +61,10 @@ final class PartitionObjects {
                 });
     }
 
+    CompletableFuture<Boolean> hasObject(String name) {
+        return context.callStore(store -> store.findObjectSize(prefix + name)).thenApply(sizeBytes -> sizeBytes >= 0);
+    }
+
     /** Returns whether the object exists, and ends with {@code range}. */
     CompletableFuture<Boolean> hasObjectEndingWith(ObjectRange range) {
         return context.callStore(store -> store.findObjectSize(prefix + range.name()))
@@ -77,9 +81,8 @@ final class PartitionObjects {
     CompletableFuture<Void> deleteObjects(List<String> names) {
         return names.isEmpty()
                 ? Futures.createCompleted()
-                : context.callStore(store -> store.deleteObjects(
-                                names.stream().map(name -> prefix + name).toList()))
-                        .thenRun(() -> context.metrics.deletedObjects.add(names.size()));
+                : context.claims.deleteObjects(
+                        names.stream().map(name -> prefix + name).toList());
     }
 
     CompletableFuture<IndexRoot> loadRoot(RemotePointer pointer) {

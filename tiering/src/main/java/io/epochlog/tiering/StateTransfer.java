@@ -51,30 +51,26 @@ final class StateTransfer {
     }
 
     /** Implements {@link RemoteStorage#downloadState} for a durable pointer. */
-    static void downloadState(
-            TieringContext context,
-            PartitionLog log,
-            CompletableFuture<IndexRoot> root,
-            BooleanSupplier canceled,
-            Consumer<@Nullable LogSnapshot> callback) {
+    static CompletableFuture<LogSnapshot> downloadState(
+            TieringContext context, PartitionLog log, IndexRoot root, BooleanSupplier canceled) {
         PartitionObjects objects = new PartitionObjects(context, log.getPartitionId());
-        context.handleResult(
-                root.thenCompose(loaded -> objects.readRange(loaded.state().getFirst()))
-                        .thenApply(IndexRoot.STATE_FORMAT::decodeValue),
-                "read the state of partition=" + log.getPartitionId() + ", without which its leader cannot start",
-                snapshot -> context.loop.execute(() -> {
-                    if (snapshot == null || canceled.getAsBoolean()) {
-                        callback.accept(null);
-                    } else if (snapshot.producerFile() == null) {
-                        callback.accept(snapshot);
-                    } else {
-                        log.downloadSnapshot(
-                                snapshot,
-                                new PartSource(context, objects, root.join().state()),
-                                canceled,
-                                callback);
+        return objects.readRange(root.state().getFirst())
+                .thenApply(IndexRoot.STATE_FORMAT::decodeValue)
+                .thenCompose(snapshot -> {
+                    if (snapshot.producerFile() == null || canceled.getAsBoolean()) {
+                        return completedFuture(snapshot);
                     }
-                }));
+                    CompletableFuture<@Nullable LogSnapshot> download = new CompletableFuture<>();
+                    log.downloadSnapshot(
+                            snapshot, new PartSource(context, objects, root.state()), canceled, download::complete);
+                    return download.thenApply(downloaded -> {
+                        if (downloaded == null) {
+                            throw new TieringException(
+                                    "the producer state at offset=" + root.endOffset() + " was not downloaded");
+                        }
+                        return downloaded;
+                    });
+                });
     }
 
     private static CompletableFuture<List<ObjectRange>> uploadParts(

@@ -16,21 +16,28 @@ import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
 import io.epochlog.storage.snapshot.LogSnapshot;
+import io.epochlog.tiering.BucketClaims.Access;
 import io.epochlog.tiering.format.IndexRoot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of tiered storage, for the leaders and followers of one {@link LogStore}. Without a bucket and tiered topics it sets no timer. Confined to the state thread. */
 public final class TieredStorage implements RemoteStorage {
     private static final long REQUEST_TIMEOUT_MS = 2_000;
+    private static final int RENEWING_BROKER_COUNT = 3;
+    private static final int MAX_PROBLEM_COUNT = 10;
 
     private final TieringContext context;
     private final Uploader.Shared shared;
     private final List<LogMaintenance> logs = new ArrayList<>();
+    private final WaitingLeaders waitingLeaders;
+    private final Job renewal;
     private boolean ticking;
     private boolean bucketReached;
 
@@ -42,6 +49,8 @@ public final class TieredStorage implements RemoteStorage {
             LogStore logStore,
             RepairSource localLogs) {
         context = new TieringContext(runtime, broker.settings, broker.store, controller);
+        waitingLeaders = new WaitingLeaders(controller);
+        renewal = new Job(context, "renew this cluster's claim in the bucket", this::renewClaim);
         shared = new Uploader.Shared(
                 new TaskLimiter(runtime.loop(), broker.settings.uploadCount()),
                 new Verifier(context, logStore, broker.verifications),
@@ -75,11 +84,12 @@ public final class TieredStorage implements RemoteStorage {
     }
 
     @Override
-    public void adoptLostPointer(PartitionId partitionId, int epoch, Consumer<Boolean> callback) {
+    public void adoptLostPointer(PartitionLog log, int epoch, BooleanSupplier canceled, Consumer<Boolean> callback) {
+        PartitionId partitionId = log.getPartitionId();
+        CompletableFuture<Void> adoption = new PointerCommits(context, new PartitionObjects(context, partitionId))
+                .adoptLostPointer(log, epoch, Access.READ, _ -> true);
         context.handleResult(
-                new PointerCommits(context, new PartitionObjects(context, partitionId))
-                        .adoptLostPointer(epoch, _ -> true)
-                        .thenApply(_ -> true),
+                waitingLeaders.trackRequest(partitionId, canceled, adoption).thenApply(_ -> true),
                 "find the newest upload of partition=" + partitionId + ", without which its leader cannot start",
                 adopted -> context.loop.execute(() -> callback.accept(adopted != null)));
     }
@@ -92,11 +102,46 @@ public final class TieredStorage implements RemoteStorage {
             Consumer<@Nullable LogSnapshot> callback) {
         PartitionObjects objects = new PartitionObjects(context, log.getPartitionId());
         CompletableFuture<IndexRoot> root =
-                new PointerCommits(context, objects).makeDurable(pointer).thenCompose(_ -> objects.loadRoot(pointer));
-        StateTransfer.downloadState(context, log, root, canceled, snapshot -> {
-            context.metrics.stateDownloads.add(snapshot == null ? 0 : 1);
-            callback.accept(snapshot);
-        });
+                new PointerCommits(context, objects).ensureDurable(pointer).thenCompose(_ -> objects.loadRoot(pointer));
+        context.handleResult(
+                waitingLeaders.trackRequest(
+                        log.getPartitionId(),
+                        canceled,
+                        root.thenCompose(loaded -> StateTransfer.downloadState(context, log, loaded, canceled))),
+                "read the state of partition=" + log.getPartitionId() + ", without which its leader cannot start",
+                snapshot -> context.loop.execute(() -> {
+                    context.metrics.stateDownloads.add(snapshot == null ? 0 : 1);
+                    callback.accept(canceled.getAsBoolean() ? null : snapshot);
+                }));
+    }
+
+    @Override
+    public List<String> listProblems() {
+        return Stream.of(
+                        Stream.ofNullable(context.claims.findConflict()),
+                        Stream.ofNullable(renewal.findProblem()),
+                        waitingLeaders.listProblems().stream(),
+                        logs.stream()
+                                .filter(log -> !log.hasEnded())
+                                .flatMap(log -> Stream.ofNullable(log.findProblem())))
+                .flatMap(problems -> problems)
+                .limit(MAX_PROBLEM_COUNT)
+                .toList();
+    }
+
+    @Override
+    public void claimBucket(LongConsumer callback, Consumer<String> onFailure) {
+        context.handleResult(
+                context.claims.releaseOtherClaims().whenComplete((remainingMs, failure) -> {
+                    if (failure == null) {
+                        callback.accept(remainingMs);
+                    } else {
+                        onFailure.accept(
+                                String.valueOf(Futures.unwrapFailure(failure).getMessage()));
+                    }
+                }),
+                "claim the bucket",
+                _ -> {});
     }
 
     private void startBucketJobs(String bucketName) {
@@ -108,6 +153,15 @@ public final class TieredStorage implements RemoteStorage {
             registration.startIfIdle();
             purger.handleTick();
         });
+        context.loop.repeatEveryMs(context.settings.claimIntervalMs(), renewal::startIfIdle);
+    }
+
+    /** S18: an idle cluster shows that it runs, too. Without a pointer it refers to no object. */
+    private CompletableFuture<Boolean> renewClaim() {
+        return context.controller.getImage().getRemote().pointers().isEmpty()
+                        || !context.isAmongLowestLiveBrokers(RENEWING_BROKER_COUNT)
+                ? completedFuture(false)
+                : context.claims.renewClaim().thenApply(_ -> false);
     }
 
     /** The controller refuses {@code remote.storage.enable} until a broker has reached a bucket. A wrong setting shows in the log until then. */

@@ -2,7 +2,10 @@ package io.epochlog.tiering;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.runtime.objectstore.ObjectStore;
@@ -14,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ final class TieringContext {
     private static final Logger LOG = LoggerFactory.getLogger(TieringContext.class);
     private static final long WARNING_INTERVAL_MS = 10_000;
     private static final int MAX_RETRY_TICKS = 16;
+    private static final long REQUEST_TIMEOUT_MS = 2_000;
 
     final NodeRuntime runtime;
     final EventLoop loop;
@@ -36,6 +39,7 @@ final class TieringContext {
     final ObjectCache<IndexRoot> roots;
     final ObjectCache<IndexPage> pages;
     final ObjectCache<ByteBuffer> blocks;
+    final BucketClaims claims;
 
     private final @Nullable ObjectStore store;
     private @Nullable EventLoop workerLoop;
@@ -52,10 +56,18 @@ final class TieringContext {
         roots = new ObjectCache<>(loop, settings.cacheBytes() / 16, false);
         pages = new ObjectCache<>(loop, settings.cacheBytes() / 16, false);
         blocks = new ObjectCache<>(loop, settings.cacheBytes(), true);
+        claims = new BucketClaims(this);
     }
 
     UUID getClusterId() {
         return Objects.requireNonNull(controller.getImage().getClusterId());
+    }
+
+    boolean isAmongLowestLiveBrokers(int brokerCount) {
+        return controller.getImage().getBrokers().stream()
+                .filter(BrokerState::live)
+                .limit(brokerCount)
+                .anyMatch(broker -> broker.identity().brokerId() == runtime.nodeId());
     }
 
     /** Sends a request to the bucket, and returns its result on the state thread. */
@@ -63,6 +75,17 @@ final class TieringContext {
         return store == null
                 ? failedFuture(new TieringException("object.store.bucket is not set on this broker"))
                 : transferToLoop(request.apply(store));
+    }
+
+    CompletableFuture<Void> callController(ControllerRequest request) {
+        CompletableFuture<ControllerReply> call = new CompletableFuture<>();
+        controller.sendRequest(request, REQUEST_TIMEOUT_MS, call::complete);
+        return call.thenAccept(reply -> {
+            if (reply instanceof ControllerReply.Failure failure) {
+                throw new TieringException(
+                        request.getClass().getSimpleName() + " failed at the controller: " + failure.message());
+            }
+        });
     }
 
     /** Runs a long computation outside the state thread. */
@@ -110,7 +133,11 @@ final class TieringContext {
     }
 
     private void reportFailure(String action, Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
+        Throwable cause = Futures.unwrapFailure(failure);
+        if (cause instanceof ClaimConflictException) {
+            LOG.debug("Cannot {}: {}", action, cause.getMessage());
+            return;
+        }
         if (!(cause instanceof TieringException || cause instanceof ObjectStoreException)) {
             loop.execute(() -> {
                 throw new IllegalStateException("cannot " + action, cause);

@@ -10,6 +10,7 @@ package io.epochlog.tiering;
  * @param cacheBytes memory for the blocks that consumers read; the index gets an eighth of it in addition
  * @param uploadCount objects that are in memory or being sent at once
  * @param collectionIntervalMs how often a partition's unreferenced objects are deleted
+ * @param claimIntervalMs S18: how often a claim is renewed; all copies of a cluster must agree on it
  */
 public record TieringSettings(
         int objectBytes,
@@ -19,10 +20,11 @@ public record TieringSettings(
         long cacheBytes,
         int uploadCount,
         long tickIntervalMs,
-        long collectionIntervalMs) {
+        long collectionIntervalMs,
+        long claimIntervalMs) {
     public static final TieringSettings DEFAULTS =
-            new TieringSettings(32 << 20, 900_000, 1 << 20, 64, 128 << 20, 2, 1_000, 3_600_000);
+            new TieringSettings(32 << 20, 900_000, 1 << 20, 64, 128 << 20, 2, 1_000, 3_600_000, 5_000);
 
     /** For tests: a few seconds pass every limit. */
-    public static final TieringSettings TINY = new TieringSettings(1_500, 300, 500, 3, 64 << 10, 2, 100, 700);
+    public static final TieringSettings TINY = new TieringSettings(1_500, 300, 500, 3, 64 << 10, 2, 100, 700, 100);
 }

@@ -1,6 +1,5 @@
 package io.epochlog.tiering;
 
-import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
@@ -43,17 +42,11 @@ final class TopicPurger {
     }
 
     void handleTick() {
-        if (stableImage.getClusterId() != null && context.loop.getMonotonicMs() >= nextRunMs && isLowestLiveBroker()) {
+        if (stableImage.getClusterId() != null
+                && context.loop.getMonotonicMs() >= nextRunMs
+                && context.isAmongLowestLiveBrokers(1)) {
             job.startIfIdle();
         }
-    }
-
-    private boolean isLowestLiveBroker() {
-        return context.controller.getImage().getBrokers().stream()
-                .filter(BrokerState::live)
-                .findFirst()
-                .filter(broker -> broker.identity().brokerId() == context.runtime.nodeId())
-                .isPresent();
     }
 
     private CompletableFuture<Boolean> purgeTopics() {
@@ -77,10 +70,10 @@ final class TopicPurger {
                     String topicId =
                             keys.getFirst().substring(clusterPrefix.length()).replaceFirst("(?s)/.*", "");
                     String topicPrefix = clusterPrefix + topicId + "/";
-                    if (!TOPIC_ID.matcher(topicId).matches() || !keys.getFirst().startsWith(topicPrefix)) {
+                    if (!keys.getFirst().startsWith(topicPrefix)) {
                         return purgeTopicsAfter(image, keys.getFirst());
                     }
-                    return (image.isTopicDeleted(UUID.fromString(topicId))
+                    return (TOPIC_ID.matcher(topicId).matches() && image.isTopicDeleted(UUID.fromString(topicId))
                                     ? deletePrefix(topicPrefix)
                                     : Futures.createCompleted())
                             // '0' is the character after '/'.
@@ -92,9 +85,6 @@ final class TopicPurger {
         return context.callStore(store -> store.listKeys(prefix, "", PartitionObjects.MAX_LISTED_COUNT))
                 .thenCompose(keys -> keys.isEmpty()
                         ? Futures.createCompleted()
-                        : context.callStore(store -> store.deleteObjects(keys)).thenCompose(_ -> {
-                            context.metrics.deletedObjects.add(keys.size());
-                            return deletePrefix(prefix);
-                        }));
+                        : context.claims.deleteObjects(keys).thenCompose(_ -> deletePrefix(prefix)));
     }
 }

@@ -19,7 +19,6 @@ import io.epochlog.tiering.VerificationRequest.Status;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexPage;
 import io.epochlog.tiering.format.TieringException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,20 +153,8 @@ final class Verifier {
         return objects.readAdjacentRanges(blocks.stream().map(IndexEntry::range).toList())
                 .thenCompose(contents -> Futures.runInOrder(
                         blocks,
-                        block -> compareBlock(getJoinedLog(request), block, contents.get(blocks.indexOf(block)))));
-    }
-
-    /** The batches below this replica's log start have expired, and only their checksum is verified. */
-    private static CompletableFuture<Void> compareBlock(PartitionLog log, IndexEntry block, ByteBuffer batches) {
-        long offset = Math.max(block.startOffset(), log.getLogStartOffset());
-        if (offset >= block.endOffset()) {
-            return Futures.createCompleted();
-        }
-        ByteBuffer uploaded = RemoteBlock.sliceBatches(batches, offset, block.endOffset(), Integer.MAX_VALUE);
-        return LocalBlock.readFrom(log, offset, block.endOffset(), uploaded.remaining())
-                .thenAccept(local -> TieringException.checkCondition(
-                        local.batches().equals(uploaded),
-                        "the uploaded batches from offset=" + offset + " differ from the local ones"));
+                        block -> new LogComparison(objects, getJoinedLog(request))
+                                .compareBlock(block, contents.get(blocks.indexOf(block)), block.endOffset())));
     }
 
     private PartitionLog getJoinedLog(VerificationRequest request) {

@@ -4,6 +4,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.SimulatedObjectStore;
 import io.epochlog.testkit.Simulation;
@@ -15,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One partition's objects in a simulated bucket, without a broker. */
 final class TestBucket {
@@ -29,7 +31,12 @@ final class TestBucket {
         MetadataImage image =
                 MetadataImage.EMPTY.applyRecords(1, List.of(new MetadataRecord.SetClusterId(new UUID(2, 2))));
         ControllerChannel controller = (ControllerChannel) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ControllerChannel.class}, (_, _, _) -> image);
+                getClass().getClassLoader(), new Class<?>[] {ControllerChannel.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("sendRequest")) {
+                        replyWithSuccess(arguments[2]);
+                    }
+                    return image;
+                });
         context = new TieringContext(simulation.getNode(0).start(), settings, store, controller);
         objects = new PartitionObjects(context, PARTITION_ID);
     }
@@ -58,5 +65,10 @@ final class TestBucket {
     <T> T awaitResult(CompletableFuture<T> result) {
         simulation.runUntil(result::isDone, 60_000);
         return result.join();
+    }
+
+    @SuppressWarnings("unchecked")
+    private static void replyWithSuccess(Object callback) {
+        ((Consumer<ControllerReply>) callback).accept(new ControllerReply.Success());
     }
 }

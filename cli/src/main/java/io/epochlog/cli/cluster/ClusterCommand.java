@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
             ClusterDefaultsCommand.class,
             ClusterRebalanceCommand.class,
             ClusterRecoverCommand.class,
+            ClusterClaimBucketCommand.class,
             ClusterHealthCommand.class,
             ClusterTopCommand.class,
             ClusterVerifyCommand.class,

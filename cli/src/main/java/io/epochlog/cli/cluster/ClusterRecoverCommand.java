@@ -67,11 +67,6 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     boolean isDataLossAccepted;
 
     @Option(
-            names = "--exclusive-bucket",
-            description = "Confirm that no other copy of this cluster can reach its bucket. Needed with tiered topics.")
-    boolean isBucketExclusive;
-
-    @Option(
             names = "--timeout",
             paramLabel = "DURATION",
             description = "How long each step waits for a node to answer. Default: 10s.")
@@ -101,8 +96,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
         }
         if (configFile != null && clusterDirectory == null) {
             printResult(
-                    PeerCommands.recoverMetadata(
-                            configFile, parseBrokers(), lostBrokerIds, isBucketExclusive, timeout.toMillis()),
+                    PeerCommands.recoverMetadata(configFile, parseBrokers(), lostBrokerIds, timeout.toMillis()),
                     "Now start all controllers.");
         } else if (clusterDirectory != null && configFile == null && brokerList == null) {
             printResult(recoverLocalCluster(LocalCluster.open(clusterDirectory)), "The controllers are running.");
@@ -132,7 +126,6 @@ final class ClusterRecoverCommand implements Callable<Integer> {
                     cluster.getDirectory().getConfigFile(controllerIds.getFirst()),
                     brokers,
                     lostBrokerIds,
-                    isBucketExclusive,
                     timeout.toMillis());
         } finally {
             controllerIds.forEach(cluster::startNode);

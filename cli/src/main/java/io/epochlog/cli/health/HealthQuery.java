@@ -13,6 +13,7 @@ import io.epochlog.metadata.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.TopicPartitionInfo;
  */
 public final class HealthQuery {
     private static final int MAX_REFUSED_PRODUCER_COUNT = 20;
+    private static final int MAX_BUCKET_PROBLEM_COUNT = 10;
 
     private final ClusterView view;
     private final Set<BrokerIncarnation> liveBrokers = new HashSet<>();
@@ -67,12 +69,17 @@ public final class HealthQuery {
         List<Integer> slowBrokerIds =
                 cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
         List<HealthReport.Shard> offlineShards = listOfflineShards(writable.getRemainingTopics());
+        List<RefusedProducer> refusedProducers = fetchRefusedProducers();
+        List<HealthReport.BucketProblem> bucketProblems = fetchBucketProblems();
         return new HealthReport(
-                controllers.hasFailure() || !offlineShards.isEmpty() ? cluster.markDegraded() : cluster,
+                controllers.hasFailure() || !offlineShards.isEmpty() || !bucketProblems.isEmpty()
+                        ? cluster.markDegraded()
+                        : cluster,
                 slowBrokerIds,
                 List.copyOf(awaitedBrokerIds),
                 offlineShards,
-                fetchRefusedProducers(),
+                bucketProblems,
+                refusedProducers,
                 controllers);
     }
 
@@ -87,6 +94,20 @@ public final class HealthQuery {
                 .distinct()
                 .limit(MAX_REFUSED_PRODUCER_COUNT)
                 .toList();
+    }
+
+    /** A problem that several brokers have is listed once. */
+    private List<HealthReport.BucketProblem> fetchBucketProblems() {
+        Map<String, HealthReport.BucketProblem> problems = new LinkedHashMap<>();
+        for (int brokerId :
+                liveBrokers.stream().map(BrokerIncarnation::brokerId).sorted().toList()) {
+            if (view.askBroker(brokerId, new OperatorRequest.ListBucketProblems())
+                    instanceof OperatorResponse.BucketProblems(List<String> messages)) {
+                messages.forEach(
+                        message -> problems.putIfAbsent(message, new HealthReport.BucketProblem(brokerId, message)));
+            }
+        }
+        return problems.values().stream().limit(MAX_BUCKET_PROBLEM_COUNT).toList();
     }
 
     private List<HealthReport.Shard> listOfflineShards(List<Topic> topics) {

@@ -25,8 +25,11 @@ public record HealthReport(
         List<Integer> slowBrokers,
         List<Integer> awaitedBrokers,
         List<Shard> offlineShards,
+        List<BucketProblem> bucketProblems,
         List<RefusedProducer> refusedProducers,
         ControllerHealth controllers) {
+
+    public record BucketProblem(int brokerId, String message) {}
 
     public record Shard(int brokerId, int shardIndex, long replicaCount) {
         @Override
@@ -50,7 +53,13 @@ public record HealthReport(
                         ? Objects.requireNonNullElse(failure.getCause(), failure)
                         : failure);
         return new HealthReport(
-                cluster, List.of(), List.of(), List.of(), List.of(), ControllerHealth.createUnknown(cluster.error()));
+                cluster,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                ControllerHealth.createUnknown(cluster.error()));
     }
 
     /** Adds the commands that end the waits of elections. {@code connectionArguments} are as a shell reads them. */
@@ -68,6 +77,13 @@ public record HealthReport(
                             Table.formatCell(producer.client()),
                             producer.topic(),
                             Table.formatCell(producer.reason())));
+        }
+        for (BucketProblem problem : bucketProblems) {
+            text.append("\nbucket, broker %d: %s".formatted(problem.brokerId(), Table.formatCell(problem.message())));
+        }
+        if (!bucketProblems.isEmpty()) {
+            text.append(
+                    "\nIf the bucket is unreachable or has lost objects, check the object.store.* settings and the credentials, or restore it. Brokers retry.");
         }
         if (!awaitedBrokers.isEmpty()) {
             text.append("\nStart the brokers that elections wait for. Only if a broker's disk is gone for good, run:");

@@ -234,6 +234,11 @@ public final class ClusterView {
         castResponse(transport.sendRequest(bootstrapBroker, request), OperatorResponse.Success.class);
     }
 
+    /** Like {@link #executeRequest}, for a request with several kinds of answer. */
+    public OperatorResponse fetchResponse(OperatorRequest request) {
+        return castResponse(transport.sendRequest(bootstrapBroker, request), OperatorResponse.class);
+    }
+
     /** Returns null if the broker is down or does not answer; {@link #getFailure} then says why. */
     public @Nullable OperatorResponse askBroker(int brokerId, OperatorRequest request) {
         if (failuresByBrokerId.containsKey(brokerId)) {

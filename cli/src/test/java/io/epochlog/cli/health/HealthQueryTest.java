@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.cli.InMemoryCluster;
 import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
@@ -39,6 +40,20 @@ class HealthQueryTest {
                 .startsWith("degraded")
                 .contains("shards with a failed disk (1): shard 2 of broker 3 with 1 replicas", "restart the broker")
                 .endsWith("epochlog cluster rebalance --execute --bootstrap-server host:2");
+    }
+
+    @Test
+    void bucketProblemOfSeveralBrokersIsListedOnceAndDegradesTheCluster() {
+        ClusterView view = ClusterView.connect(
+                (broker, request) -> request instanceof OperatorRequest.ListBucketProblems
+                        ? new OperatorResponse.BucketProblems(List.of("bucket=events does not exist"))
+                        : cluster.sendRequest(broker, request),
+                List.of(new Endpoint("host", 2)));
+
+        assertThat(new HealthQuery(view).fetchReport(Duration.ofSeconds(1)).formatWithCommands(""))
+                .startsWith("degraded")
+                .containsOnlyOnce("bucket=events does not exist")
+                .contains("bucket, broker 1: ", "check the object.store.* settings");
     }
 
     @Test

@@ -227,13 +227,6 @@ public final class ClusterRecovery {
     }
 
     private void installImage(int generation, int sourceNodeId, MetadataImage image) {
-        // S9: the new generation deletes every object that its roots omit, including those of a copy that still runs.
-        if (!options.bucketExclusive() && usesBucket(image)) {
-            throw new OperatorException(
-                    "this cluster has tiered topics, and would delete the objects of any other copy of it that uses the same bucket."
-                            + " If these brokers were restored from a backup, revoke the original's credentials or give them a copy of the bucket."
-                            + " Then run the command again with --exclusive-bucket");
-        }
         try {
             log.installSnapshot(
                     generation,
@@ -248,11 +241,6 @@ public final class ClusterRecovery {
                 .filter(brokerId -> !storedImages.containsKey(brokerId))
                 .toList();
         result.complete(new Result(generation, sourceNodeId, image, absentIds));
-    }
-
-    private static boolean usesBucket(MetadataImage image) {
-        return !image.getRemote().pointers().isEmpty()
-                || image.getTopics().stream().anyMatch(topic -> topic.config().isRemoteStorageEnabled());
     }
 
     private void checkAnswers() {
@@ -358,7 +346,6 @@ public final class ClusterRecovery {
      *
      * @param brokers peer endpoints by node ID; one suffices, and none if the controller's own log names a running broker
      * @param lostBrokerIds brokers whose disks are gone, and that therefore leave the majority
-     * @param bucketExclusive whether the operator has confirmed that no other copy of the cluster can reach the bucket
      * @param timeoutMs how long each step waits for the nodes to answer
      */
     public record Options(
@@ -366,7 +353,6 @@ public final class ClusterRecovery {
             RaftSettings raft,
             Map<Integer, Endpoint> brokers,
             Set<Integer> lostBrokerIds,
-            boolean bucketExclusive,
             long timeoutMs) {}
 
     /** {@code image} came from {@code sourceNodeId}, and {@code absentBrokerIds} took no part. */

@@ -18,6 +18,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicIds;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Release;
 import java.nio.ByteBuffer;
@@ -77,6 +78,8 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.ListRefusedProducers _ ->
                 callback.accept(
                         new OperatorResponse.RefusedProducers(context.refusals().listRefusedProducers()));
+            case OperatorRequest.ListBucketProblems _ -> stores.listBucketProblems();
+            case OperatorRequest.ClaimBucket _ -> claimBucket(exchange, callback);
             case OperatorRequest.DescribeUsage _ -> stores.describeUsage();
             case OperatorRequest.ListQuarantineFiles _ -> stores.listQuarantineFiles();
             case OperatorRequest.ReadQuarantineFile(String name, long position) ->
@@ -174,6 +177,32 @@ public final class OperatorHandler implements RequestDecoder {
                                         ? new OperatorResponse.HiddenTopics(hidden.topics())
                                         : new OperatorResponse.Failure(((ControllerReply.Failure) reply).message())));
         }
+    }
+
+    private void claimBucket(Exchange exchange, Consumer<OperatorResponse> callback) {
+        String action = OperatorRequest.ClaimBucket.class.getSimpleName();
+        AuditLog.logRequest(
+                exchange,
+                action,
+                List.of("bucket=" + context.getImage().getRemote().bucketName()));
+        Consumer<String> onFailure = message -> {
+            AuditLog.logResult(exchange, action, message);
+            callback.accept(new OperatorResponse.Failure(message));
+        };
+        RemoteStorage storage = context.remoteStorage();
+        if (storage == null || context.getImage().getRemote().bucketName().isEmpty()) {
+            onFailure.accept("this cluster has not used a bucket");
+            return;
+        }
+        storage.claimBucket(
+                remainingMs -> {
+                    AuditLog.logResult(exchange, action, remainingMs == 0 ? "success" : "remainingMs=" + remainingMs);
+                    callback.accept(
+                            remainingMs == 0
+                                    ? new OperatorResponse.Success()
+                                    : new OperatorResponse.ClaimPending(remainingMs));
+                },
+                onFailure);
     }
 
     /** Gives each broker the endpoint of the caller's listener, if it has that. */

@@ -44,6 +44,14 @@ record StoreQueries(Session session, Consumer<OperatorResponse> callback) {
                 OperatorResponse.WritablePartitions::new);
     }
 
+    void listBucketProblems() {
+        concatenateLists(
+                context -> context.remoteStorage() == null
+                        ? List.of()
+                        : context.remoteStorage().listProblems(),
+                OperatorResponse.BucketProblems::new);
+    }
+
     void describeUsage() {
         ShardCall.<OperatorResponse.Usage>queryShards(
                 session,

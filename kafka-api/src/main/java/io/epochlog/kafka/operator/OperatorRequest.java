@@ -146,4 +146,12 @@ public sealed interface OperatorRequest {
     /** Answered with {@code DeletedOffsets}, by the group's coordinator only. */
     @WireTag(745)
     record ListDeletedOffsets(String groupId) implements OperatorRequest {}
+
+    /** Answered with the receiver's {@code BucketProblems}. */
+    @WireTag(700)
+    record ListBucketProblems() implements OperatorRequest {}
+
+    /** S18: no other copy of the cluster uses the bucket any more. Answered with {@code Success}, or with {@code ClaimPending}. */
+    @WireTag(701)
+    record ClaimBucket() implements OperatorRequest {}
 }

@@ -124,4 +124,11 @@ public sealed interface OperatorResponse {
 
     @WireTag(745)
     record DeletedOffsets(List<DeletedOffset> offsets) implements OperatorResponse {}
+
+    @WireTag(700)
+    record BucketProblems(List<String> problems) implements OperatorResponse {}
+
+    /** The same broker accepts the request after {@code remainingMs}, unless another copy renews its claim meanwhile. */
+    @WireTag(701)
+    record ClaimPending(long remainingMs) implements OperatorResponse {}
 }

@@ -68,6 +68,7 @@ public final class AccessRules {
                     OperatorRequest.DescribeUsage _,
                     OperatorRequest.DescribeRelease _,
                     OperatorRequest.ListRefusedProducers _,
+                    OperatorRequest.ListBucketProblems _,
                     OperatorRequest.ChecksumRange _ -> AclOperation.DESCRIBE;
             default -> AclOperation.ALTER;
         };

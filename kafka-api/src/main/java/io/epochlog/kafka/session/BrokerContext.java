@@ -7,12 +7,14 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the request handlers of one shard share. Except for {@code settings}, everything is confined to that shard's state thread. */
 public record BrokerContext(
@@ -24,6 +26,7 @@ public record BrokerContext(
         LeaderResolver leaders,
         Participants participants,
         RetentionChannel retentionChannel,
+        @Nullable RemoteStorage remoteStorage,
         MemoryBudget budget,
         RefusalLog refusals,
         RequestLatencies latencies,

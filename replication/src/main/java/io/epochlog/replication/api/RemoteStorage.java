@@ -1,11 +1,12 @@
 package io.epochlog.replication.api;
 
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.snapshot.LogSnapshot;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What replication needs of tiered storage. Confined to the state thread. */
@@ -14,7 +15,7 @@ public interface RemoteStorage {
     RemoteLog openLog(PartitionLeader leader);
 
     /** S6: commits the bucket's newest pointer in {@code epoch}, if a recovery of the metadata has lost it. The callback gets false after a failure. */
-    void adoptLostPointer(PartitionId partitionId, int epoch, Consumer<Boolean> callback);
+    void adoptLostPointer(PartitionLog log, int epoch, BooleanSupplier canceled, Consumer<Boolean> callback);
 
     /**
      * S11: fetches the state of {@code log} as of the end of {@code pointer}, once that pointer is durable. The callback is as for {@link
@@ -25,4 +26,13 @@ public interface RemoteStorage {
             RemotePointer pointer,
             BooleanSupplier canceled,
             Consumer<@Nullable LogSnapshot> callback);
+
+    /** Returns what keeps this shard from using the bucket, with the remedies. */
+    List<String> listProblems();
+
+    /**
+     * S18: deletes the claims of other copies of the cluster if they are silent. The callback gets 0 then, and otherwise the milliseconds for
+     * which they must still be.
+     */
+    void claimBucket(LongConsumer callback, Consumer<String> onFailure);
 }

@@ -2,6 +2,7 @@ package io.epochlog.replication.replica;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.transaction.Participants;
 import java.util.function.Consumer;
@@ -40,4 +41,8 @@ public interface LocalReplicas {
     Participants getTransactionParticipants();
 
     RetentionChannel getRetentionChannel();
+
+    /** Returns null on a broker that was assembled without tiered storage. */
+    @Nullable
+    RemoteStorage findRemoteStorage();
 }

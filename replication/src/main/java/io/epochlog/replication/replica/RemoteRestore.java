@@ -63,7 +63,7 @@ public final class RemoteRestore implements Role {
         if (!mayHaveLostPointer(context, log, state)) {
             downloadStateIfRequired();
         } else if (!closed) {
-            context.getRemoteStorage().adoptLostPointer(log.getPartitionId(), getEpoch(), adopted -> {
+            context.getRemoteStorage().adoptLostPointer(log, getEpoch(), () -> closed, adopted -> {
                 if (adopted) {
                     downloadStateIfRequired();
                 } else {

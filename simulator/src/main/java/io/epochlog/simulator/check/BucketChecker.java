@@ -10,6 +10,7 @@ import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.testkit.SimulatedObjectStore;
+import io.epochlog.tiering.format.BucketClaim;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexPage;
 import io.epochlog.tiering.format.IndexRoot;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * existing, intact objects that hold exactly the committed log from a legal start (P1, P2). It uses the product's formats, but not its readers.
  */
 public final class BucketChecker {
+    private static final int MAX_CLAIM_COUNT = 16;
+
     private final SimulatedCluster cluster;
     private final DeletionChecker deletionChecker;
     private final Function<PartitionId, CommittedLog> committedLogs;
@@ -57,6 +60,12 @@ public final class BucketChecker {
     /** Returns what is not uploaded or not deleted yet, or null. */
     public @Nullable String findIncompleteWork() {
         Set<String> unusedKeys = new TreeSet<>(getStore().getObjects().keySet());
+        String claimPrefix = BucketClaim.formatPrefix(Objects.requireNonNull(image.getClusterId()));
+        int keyCount = unusedKeys.size();
+        unusedKeys.removeIf(key -> key.startsWith(claimPrefix));
+        if (keyCount - unusedKeys.size() > MAX_CLAIM_COUNT) {
+            return "the bucket has claimCount=" + (keyCount - unusedKeys.size());
+        }
         for (ObservedPartition partition : partitions.values()) {
             PartitionState state = image.findPartition(partition.partitionId);
             if (state == null) {

@@ -103,6 +103,14 @@ public final class SimulatedCluster {
         objectStore = new SimulatedObjectStore(simulation, simulation.getSeed());
     }
 
+    void setObjectStore(SimulatedObjectStore store) {
+        objectStore = store;
+    }
+
+    NodeSettings getSettings() {
+        return settings;
+    }
+
     public @Nullable SimulatedObjectStore findObjectStore() {
         return objectStore;
     }
@@ -319,11 +327,6 @@ public final class SimulatedCluster {
     /** Runs {@code cluster recover} on a controller's machine. All controllers stay stopped until {@link #endRecovery}. */
     public CompletableFuture<ClusterRecovery.Result> startRecovery(
             int controllerId, Set<Integer> lostBrokerIds, long timeoutMs) {
-        return startRecovery(controllerId, lostBrokerIds, true, timeoutMs);
-    }
-
-    public CompletableFuture<ClusterRecovery.Result> startRecovery(
-            int controllerId, Set<Integer> lostBrokerIds, boolean bucketExclusive, long timeoutMs) {
         timeline.recordEvent(null, "recovering on node " + controllerId + " with lostBrokerIds=" + lostBrokerIds);
         recovering = true;
         controllerIds.forEach(nodeId -> simulation.getNode(nodeId).kill());
@@ -336,7 +339,6 @@ public final class SimulatedCluster {
                 settings.raft(),
                 endpoints,
                 lostBrokerIds,
-                bucketExclusive,
                 timeoutMs);
         return ClusterRecovery.recoverMetadata(simulation.getNode(controllerId).start(), options);
     }

@@ -37,7 +37,16 @@ public final class MutantCode {
         return completedFuture(null);
     }
 
-    public static CompletableFuture<Void> skipAdoption(Object commits, int epoch, Object condition) {
+    public static CompletableFuture<Void> skipAdoption(
+            Object commits, Object log, int epoch, Object access, Object condition) {
+        return completedFuture(null);
+    }
+
+    public static CompletableFuture<Void> skipAccessCheck(Object claims, Object access) {
+        return completedFuture(null);
+    }
+
+    public static CompletableFuture<Void> skipComparison(Object comparison, Object root, long offset) {
         return completedFuture(null);
     }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Breaks the rules of tiered storage whose faults a campaign seldom or never draws. A method of {@code TieredStorageFaultTest} must detect each. */
+/** Breaks the rules of tiered storage whose faults a campaign seldom or never draws. A scenario must detect each. */
 final class TieringMutationTest {
     private static final Patch NO_ADOPTION_BEFORE_START =
             Patch.overrideResult("replication.replica.RemoteRestore#isRequired -> mayHaveLostPointer", false);
@@ -28,20 +28,43 @@ final class TieringMutationTest {
                             NO_ADOPTION_BEFORE_START,
                             Patch.redirectCall(
                                     "tiering.LogMaintenance#adoptLostPointer -> adoptLostPointer", "skipAdoption")),
+                    "S18_DELETION_IGNORES_CLAIMS",
+                    List.of(Patch.redirectCall(
+                            "tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck")),
+                    "S18_NO_WATCH",
+                    List.of(Patch.replaceCall(
+                            "tiering.ClaimWatch#isSilent -> computeRemainingMs",
+                            (code, call) -> code.with(call).pop2().lconst_0())),
+                    "S18_NO_RENEWAL",
+                    // With the tests' intervals, the collector renews a claim as often as the periodic job does.
+                    List.of(
+                            Patch.overrideResult("tiering.TieredStorage#renewClaim -> isAmongLowestLiveBrokers", false),
+                            Patch.redirectCall(
+                                    "tiering.LogMaintenance#collectGarbage -> requireRecentAccess", "skipAccessCheck")),
+                    "S18_FOREIGN_CLAIMS_EXPIRE",
+                    List.of(Patch.overrideResult("tiering.ClaimWatch#isAncestor -> containsImage", true)),
+                    "S18_ADOPTION_TRUSTS_EPOCH",
+                    List.of(Patch.redirectCall(
+                            "tiering.PointerCommits#commitLostPointer -> checkCommonPrefix", "skipComparison")),
                     "S17_REMOVED_MARKER_IS_ABORTED",
                     List.of(Patch.overrideResult(
                             "replication.transaction.Participant#hasUploadedOutcome -> containsOffset", false))));
 
     @ParameterizedTest
     @CsvSource({
-        "S6_FIRST_LEADER_IGNORES_MARKERS, pointerThatRecoveryLostIsRestoredFromItsMarker, true",
-        "S6_LEADER_IGNORES_MARKERS, pointerThatRecoveryLostIsRestoredFromItsMarker, false",
-        "S17_REMOVED_MARKER_IS_ABORTED, transactionWhoseMarkerWasRemovedKeepsItsUploadedOutcome, true"
+        "S6_FIRST_LEADER_IGNORES_MARKERS, TieredStorageFaultTest, pointerThatRecoveryLostIsRestoredFromItsMarker, true",
+        "S6_LEADER_IGNORES_MARKERS, TieredStorageFaultTest, pointerThatRecoveryLostIsRestoredFromItsMarker, false",
+        "S17_REMOVED_MARKER_IS_ABORTED, TieredStorageFaultTest, transactionWhoseMarkerWasRemovedKeepsItsUploadedOutcome, true",
+        "S18_DELETION_IGNORES_CLAIMS, SharedBucketTest, originalKeepsObjectsOfCopyUntilItClaimsTheBucket, false",
+        "S18_NO_WATCH, SharedBucketTest, copyThatPurgesTopicDeletesNothingOfIdleOriginal, true",
+        "S18_NO_RENEWAL, SharedBucketTest, copyThatPurgesTopicDeletesNothingOfIdleOriginal, true",
+        "S18_FOREIGN_CLAIMS_EXPIRE, SharedBucketTest, copyDeletesNothingOfStoppedOriginalThatHasAdvanced, false",
+        "S18_ADOPTION_TRUSTS_EPOCH, SharedBucketTest, copyDoesNotAdoptOtherRecordsOfEqualEpoch, false"
     })
-    void scenarioDetectsMutation(String mutationName, String methodName, boolean argument)
+    void scenarioDetectsMutation(String mutationName, String className, String methodName, boolean argument)
             throws ReflectiveOperationException {
         MUTANTS.enableMutation(mutationName);
-        Class<?> testClass = MUTANTS.loadClass("io.epochlog.simulator.scenario.TieredStorageFaultTest");
+        Class<?> testClass = MUTANTS.loadClass("io.epochlog.simulator.scenario." + className);
         Constructor<?> constructor = testClass.getDeclaredConstructor();
         Method method = testClass.getDeclaredMethod(methodName, boolean.class);
         constructor.setAccessible(true);

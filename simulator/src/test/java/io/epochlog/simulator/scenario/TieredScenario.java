@@ -3,6 +3,8 @@ package io.epochlog.simulator.scenario;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -120,9 +122,17 @@ final class TieredScenario {
         }
     }
 
+    /** Omits claims. */
     List<String> listKeys(String suffix) {
         return bucket.getObjects().keySet().stream()
-                .filter(key -> key.endsWith(suffix))
+                .filter(key -> key.endsWith(suffix) && !key.contains("/claims/"))
                 .toList();
+    }
+
+    /** Returns what the leader reports to {@code cluster health}. */
+    List<String> listProblems() {
+        return ((OperatorResponse.BucketProblems)
+                        connectLeader().callOperator(new OperatorRequest.ListBucketProblems()))
+                .problems();
     }
 }

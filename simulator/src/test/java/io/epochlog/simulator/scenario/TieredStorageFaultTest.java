@@ -6,7 +6,6 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
 import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -16,7 +15,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +34,7 @@ final class TieredStorageFaultTest {
 
         assertThat(scenario.getNode(A).getMetrics().readGauge("tiering_upload_age_seconds"))
                 .isBetween(29L, 32L);
+        assertThat(tiered.listProblems()).anyMatch(problem -> problem.matches("cannot upload partition=.* timed out"));
         scenario.getNode(A).kill();
         scenario.awaitLeader(2, B);
         tiered.produceBatches(1);
@@ -219,23 +218,24 @@ final class TieredStorageFaultTest {
     }
 
     @Test
-    void recoveryNeedsConfirmationThatNoOtherCopyUsesTheBucket() {
+    void problemsNameLeaderThatWaitsForTheBucket() {
         TieredScenario tiered = new TieredScenario(DROPS);
         ClusterScenario scenario = tiered.scenario;
         tiered.produceBatches(10);
         tiered.awaitDrops(A, B, C);
+        tiered.bucket.setStopped(true);
         scenario.cluster.restoreControllers(Map.of());
-
-        CompletableFuture<?> refused = scenario.cluster.startRecovery(101, Set.of(), false, 10_000);
-        scenario.waitUntil(refused::isDone);
-        assertThatThrownBy(refused::join).hasMessageContaining("--exclusive-bucket");
-
-        CompletableFuture<?> confirmed = scenario.cluster.startRecovery(101, Set.of(), true, 10_000);
-        scenario.waitUntil(confirmed::isDone);
-        confirmed.join();
+        scenario.waitUntil(scenario.cluster.startRecovery(101, Set.of(), 10_000)::isDone);
         scenario.cluster.endRecovery();
+        scenario.runForMs(5_000);
+
+        assertThat(tiered.listProblems())
+                .anyMatch(problem -> problem.matches("the leader of \\w+-0 waits for the bucket: LIST .* timed out"));
+        tiered.bucket.setStopped(false);
         scenario.waitUntil(scenario.cluster::isHealthy);
         tiered.assertRecordsAreReadable(0);
+        scenario.runForMs(2_000);
+        assertThat(tiered.listProblems()).isEmpty();
     }
 
     /** Repeats a Fetch until it has records or an error. */

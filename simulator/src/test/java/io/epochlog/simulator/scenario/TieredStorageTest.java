@@ -187,8 +187,8 @@ final class TieredStorageTest {
         tiered.scenario.checker.getBucketChecker().setSuspended(true);
         tiered.scenario.callController(A, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID));
 
-        tiered.scenario.waitUntil(() -> tiered.bucket.getObjects().size() == 1);
-        assertThat(tiered.bucket.getObjects()).containsOnlyKeys(foreignKey);
+        tiered.scenario.waitUntil(() -> tiered.listKeys("").size() == 1);
+        assertThat(tiered.listKeys("")).containsExactly(foreignKey);
         assertThat(tiered.scenario.getImage().getRemote().pointers()).isEmpty();
     }
 

@@ -1,0 +1,8 @@
+package io.epochlog.tiering;
+
+/** S18: a step waits for the claims of another activation to end. That is no failure, and {@link BucketClaims} reports it if it lasts. */
+final class ClaimConflictException extends RuntimeException {
+    ClaimConflictException() {
+        super("the bucket has claims of a previous controller, or of another copy of this cluster", null, false, false);
+    }
+}
