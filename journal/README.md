@@ -30,6 +30,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Audit against the dependencies](dependency-audit.md)
 - [Listeners, environment variables and the audit log](deployment-and-audit.md)
 - [Measurements of earlier builds](earlier-measurements.md)
+- [Figures of development builds of 0.4.0](development-build-figures.md)
 - [Bounding epochs and deleted topics](epoch-bounds.md)
 - [Evidence of batches that expire while damaged](evidence-repair.md)
 - [Only `cluster init` creates a cluster](explicit-cluster-creation.md)
