@@ -10,6 +10,7 @@ import io.epochlog.runtime.network.ProtocolVersions;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.server.config.Catalog;
 import io.epochlog.server.config.NodeConfig;
+import io.epochlog.server.disk.DirectoryOwnership;
 import io.epochlog.server.disk.FileDisk;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.WorkerThreads;
@@ -56,6 +57,7 @@ public final class PeerCommands {
                 brokers,
                 lostBrokerIds,
                 timeoutMs);
+        DirectoryOwnership.checkCommandUser(config.getDataDirectory());
         try (FileDisk disk = FileDisk.lockDirectory(config.getDataDirectory())) {
             return runCommand(config, timeoutMs, (loop, network) -> {
                 NodeRuntime runtime = new NodeRuntime(

@@ -14,11 +14,15 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 
 /**
- * A file for direct I/O whose descriptor {@link AioContext} can use; a {@code FileChannel} does not expose its own. The
- * methods exclude each other, so that none uses a descriptor that was closed and given to another file.
+ * A file for direct I/O whose descriptor {@link AioContext} can use; a {@code FileChannel} does not expose its own. Unlike that,
+ * it leaves the required alignment to the kernel, for which it can be less than the file system's block size. The methods exclude each other, so that none uses a descriptor that was closed and given to another file.
  */
 final class DescriptorFile implements DiskFile {
-    private static final int O_RDWR_CREAT_CLOEXEC = 0x2 | 0x40 | 0x80000;
+    static final int O_RDONLY = 0;
+    static final int O_RDWR = 0x2;
+    static final int O_CREAT = 0x40;
+
+    private static final int O_CLOEXEC = 0x80000;
     private static final int READ_WRITE_PERMISSIONS = 0b110_110_110;
     private static final int SEEK_END = 2;
     private static final int CLOSED = -1;
@@ -35,16 +39,17 @@ final class DescriptorFile implements DiskFile {
     private static final LibcFunction FDATASYNC = LibcFunction.linkIntFunction("fdatasync");
     private static final LibcFunction CLOSE = LibcFunction.linkIntFunction("close");
 
+    private final ReadRetrier retrier;
     private final Path path;
     private int descriptor;
 
-    /** Creates the file if it is absent. */
-    DescriptorFile(KernelAbi abi, Path path) throws IOException {
+    DescriptorFile(KernelAbi abi, ReadRetrier retrier, Path path, int openFlags) throws IOException {
+        this.retrier = retrier;
         this.path = path;
         try (Arena arena = Arena.ofConfined()) {
             long name = allocateName(arena, path);
             descriptor = (int) requireSuccess(OPEN.callUninterrupted(
-                    name, O_RDWR_CREAT_CLOEXEC | abi.directFlag(), READ_WRITE_PERMISSIONS, 0, 0));
+                    name, openFlags | O_CLOEXEC | abi.directFlag(), READ_WRITE_PERMISSIONS, 0, 0));
         }
     }
 
@@ -77,7 +82,8 @@ final class DescriptorFile implements DiskFile {
         int totalBytes = 0;
         // Only the end of the file yields an unaligned count, and reading on from there is an error.
         while (target.hasRemaining() && totalBytes % Disk.BLOCK_SIZE == 0) {
-            int byteCount = transferBytes(PREAD, target, position + totalBytes);
+            long filePosition = position + totalBytes;
+            int byteCount = retrier.runWithRetries(() -> transferBytes(PREAD, target, filePosition));
             if (byteCount == 0) {
                 break;
             }

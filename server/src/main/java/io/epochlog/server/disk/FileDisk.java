@@ -45,9 +45,10 @@ public final class FileDisk implements Disk, Closeable {
 
     private final Path root;
     private final FileStore fileStore;
-    private final long blockSize;
+    private final boolean hasLargeBlocks;
     private final @Nullable FileChannel lockChannel;
     private final DirectoryLock directoryLock;
+    private volatile boolean alignmentConfirmed;
     private volatile int fileSystemShareCount = 1;
     private volatile int maxIdleFileCount = computeMaxIdleFileCount(1);
     private final ReadRetrier retrier = new ReadRetrier();
@@ -59,7 +60,7 @@ public final class FileDisk implements Disk, Closeable {
 
     private FileDisk(Path root, FileStore fileStore, @Nullable FileChannel lockChannel, DirectoryLock directoryLock)
             throws IOException {
-        blockSize = fileStore.getBlockSize();
+        hasLargeBlocks = BLOCK_SIZE % fileStore.getBlockSize() != 0;
         this.root = root;
         this.fileStore = fileStore;
         this.lockChannel = lockChannel;
@@ -70,6 +71,7 @@ public final class FileDisk implements Disk, Closeable {
     public static FileDisk lockDirectory(Path directory) {
         Path root = directory.toAbsolutePath().normalize();
         try {
+            DirectoryOwnership.checkNodeUser(root);
             createDurably(root);
             return acquireLocks(root, Files.getFileStore(root), openChannel(root.resolve(LOCK_FILE)), false);
         } catch (IOException failure) {
@@ -118,35 +120,25 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openDirect(String path) throws IOException {
-        checkBlockSize();
-        return abi != null
-                ? new DescriptorFile(abi, resolvePath(path))
-                : new ChannelFile(retrier, resolvePath(path), openChannel(resolvePath(path), DIRECT), BLOCK_SIZE);
+        Path file = resolvePath(path);
+        return checkAlignment(
+                abi != null
+                        ? new DescriptorFile(abi, retrier, file, DescriptorFile.O_RDWR | DescriptorFile.O_CREAT)
+                        : new ChannelFile(retrier, file, openChannel(file, DIRECT), BLOCK_SIZE));
     }
 
     @Override
     public DiskFile openExistingDirect(String path) throws IOException {
-        checkBlockSize();
-        return new ChannelFile(
-                retrier,
-                resolvePath(path),
-                FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE, DIRECT),
-                BLOCK_SIZE);
+        return openWithoutCreating(
+                resolvePath(path), DescriptorFile.O_RDWR, StandardOpenOption.READ, StandardOpenOption.WRITE, DIRECT);
     }
 
     @Override
     public DiskFile openForReading(String path, boolean direct) throws IOException {
         Path file = resolvePath(path);
-        if (!direct) {
-            return new ChannelFile(
-                    retrier, file, retrier.runWithRetries(() -> FileChannel.open(file, StandardOpenOption.READ)), 1);
-        }
-        checkBlockSize();
-        return new ChannelFile(
-                retrier,
-                file,
-                retrier.runWithRetries(() -> FileChannel.open(file, StandardOpenOption.READ, DIRECT)),
-                BLOCK_SIZE);
+        return retrier.runWithRetries(() -> direct
+                ? openWithoutCreating(file, DescriptorFile.O_RDONLY, StandardOpenOption.READ, DIRECT)
+                : new ChannelFile(retrier, file, FileChannel.open(file, StandardOpenOption.READ), 1));
     }
 
     @Override
@@ -330,11 +322,25 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
-    private void checkBlockSize() {
-        if (BLOCK_SIZE % blockSize != 0) {
-            throw new OperatorException("data.directory=%s has blockSize=%d, but direct I/O needs a divisor of %d"
-                    .formatted(root, blockSize, BLOCK_SIZE));
+    /** A channel serves several threads at once, but refuses direct I/O in units below the file system's block size. */
+    private DiskFile openWithoutCreating(Path file, int openFlags, OpenOption... channelOptions) throws IOException {
+        return abi != null && hasLargeBlocks
+                ? new DescriptorFile(abi, retrier, file, openFlags)
+                : new ChannelFile(retrier, file, FileChannel.open(file, channelOptions), BLOCK_SIZE);
+    }
+
+    /** Large blocks can come with large sectors, which only a transfer reveals. The first file that is not empty decides. */
+    private DiskFile checkAlignment(DiskFile file) throws IOException {
+        if (hasLargeBlocks && !alignmentConfirmed) {
+            try {
+                alignmentConfirmed = file.read(allocateAligned(BLOCK_SIZE), 0) > 0;
+            } catch (IOException failure) {
+                file.close();
+                throw new IOException(
+                        "a direct read of sizeBytes=" + BLOCK_SIZE + " failed: " + failure.getMessage(), failure);
+            }
         }
+        return file;
     }
 
     /** Every flush of a log resolves a path, and normalizing it would take longer than the system call. */
