@@ -4,20 +4,16 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.LocalCluster;
 import java.io.IOException;
-import java.io.StringReader;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -107,8 +103,8 @@ public final class ConnectionOptions {
      * longer ones, because their retries are not idempotent.
      */
     public Properties getRecordClientProperties() {
-        Map<String, String> timeouts =
-                readSettings(Installation.getHomeDirectory().resolve("config/clients/java.properties"));
+        Map<String, String> timeouts = ClientConfigFile.readSettings(
+                Installation.getHomeDirectory().resolve("config/clients/java.properties"));
         // Joining with another protocol would convert the user's group.
         timeouts.remove("group.protocol");
         timeouts.keySet().removeAll(getFileSettings().keySet());
@@ -213,28 +209,8 @@ public final class ConnectionOptions {
 
     private Map<String, String> getFileSettings() {
         if (fileSettings == null) {
-            fileSettings = commandConfig == null ? Map.of() : readSettings(commandConfig);
+            fileSettings = commandConfig == null ? Map.of() : ClientConfigFile.readSettings(commandConfig);
         }
         return fileSettings;
-    }
-
-    private static Map<String, String> readSettings(Path file) {
-        Properties properties = new Properties();
-        try {
-            // Editors may prepend a byte order mark.
-            properties.load(new StringReader(
-                    new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replaceFirst("^\\x{FEFF}", "")));
-        } catch (IOException | IllegalArgumentException e) {
-            throw new CommandException("cannot read --command-config " + file + ": " + e, e);
-        }
-        Map<String, String> settings = new TreeMap<>();
-        properties.forEach(
-                (key, value) -> settings.put(key.toString(), value.toString().strip()));
-        settings.forEach((key, value) -> {
-            if (value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-                throw new CommandException("the value of " + key + " in " + file + " is not in UTF-8");
-            }
-        });
-        return settings;
     }
 }

@@ -1,9 +1,8 @@
 package io.epochlog.server.config;
 
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.PropertySyntax;
 import java.lang.reflect.RecordComponent;
-import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +18,13 @@ public record Setting<T>(
         @Nullable String defaultText,
         String description,
         @Nullable RecordComponent target) {
-    /** Syntax of shells and other file formats, which would otherwise become part of a path or a name. */
-    private static final List<Map.Entry<Pattern, String>> FOREIGN_SYNTAX = List.of(
-            Map.entry(Pattern.compile("\\$[{(]|(^|/)\\$\\w|\\{\\{|^~"), "variables and ~ are not expanded"),
-            Map.entry(Pattern.compile("^[\"']"), "a value must not be quoted"),
-            Map.entry(
-                    Pattern.compile("(^|\\s)#|\\s(;(?![\\s;]*(User:|$))|!|//)"), "a comment needs a line of its own"));
+    private static final Pattern SHELL_EXPANSION = Pattern.compile("\\$[{(]|(^|/)\\$\\w|\\{\\{|^~");
 
     T parseValue(String text) {
-        for (Map.Entry<Pattern, String> syntax : FOREIGN_SYNTAX) {
-            if (syntax.getKey().matcher(text).find()) {
-                throw new OperatorException(key + "=" + text + " is invalid: " + syntax.getValue());
-            }
+        if (SHELL_EXPANSION.matcher(text).find()) {
+            throw new OperatorException(key + "=" + text + " is invalid: variables and ~ are not expanded");
         }
+        PropertySyntax.checkValue(key, text);
         try {
             return type.parser().apply(text);
         } catch (IllegalArgumentException failure) {
