@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataHistoryTest {
     private final MetadataImage backup = activateController(MetadataImage.EMPTY, 11, 5);
@@ -66,6 +67,30 @@ class MetadataHistoryTest {
                 .isFalse();
         assertThat(acceptBroker(image).getGenerationHistory().isAbandoned(1, backup.getStamp()))
                 .isTrue();
+    }
+
+    @Test
+    void foreignImageThatRetainsItsDivergenceIsAbandoned() {
+        assertThat(isAbandonedAfterActivations(MetadataHistory.MAX_ACTIVATION_COUNT))
+                .isTrue();
+    }
+
+    /** The image no longer shows that it lacks the acceptance, so the controllers halt for it. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void foreignImageThatHasPrunedItsDivergenceIsAbandoned() {
+        assertThat(isAbandonedAfterActivations(MetadataHistory.MAX_ACTIVATION_COUNT + 1))
+                .isTrue();
+    }
+
+    private boolean isAbandonedAfterActivations(int activationCount) {
+        MetadataImage foreign = backup;
+        for (int count = 0; count < activationCount; count++) {
+            foreign = activateController(foreign, 100 + count, foreign.getIndex() + 1);
+        }
+        return acceptBroker(activateController(backup, 22, 6))
+                .getGenerationHistory()
+                .isAbandoned(1, foreign.getStamp());
     }
 
     private static MetadataImage acceptBroker(MetadataImage image) {

@@ -6,6 +6,7 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ListGroups for clients that ask only some brokers, or ask them before and after a coordinator's move. */
 final class GroupListingTest {
@@ -112,10 +114,29 @@ final class GroupListingTest {
         assertThat(listGroups(client)).isEqualTo("[]");
     }
 
+    /** A listing is recognized by its source address and client ID, and many processes share the default ID. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void librdkafkaListsThroughProxyThatHasAnotherAddressAtEachBroker() {
+        List<String> listings = Scenario.runSetUp(() -> {
+            List<KafkaTestClient> clients = new ArrayList<>();
+            for (int brokerId : List.of(A, B, C)) {
+                clients.add(connectClient(brokerId, "librdkafka"));
+                clients.getLast().address = InetAddress.ofLiteral("127.0.1." + brokerId);
+            }
+            return listGroupsConcurrently(clients);
+        });
+
+        assertThat(listings).containsExactlyInAnyOrder("[billing]", "[]", "[]");
+    }
+
     private List<String> listGroupsConcurrently(String softwareName, int... brokerIds) {
-        List<KafkaTestClient> clients = Arrays.stream(brokerIds)
+        return listGroupsConcurrently(Arrays.stream(brokerIds)
                 .mapToObj(brokerId -> connectClient(brokerId, softwareName))
-                .toList();
+                .toList());
+    }
+
+    private static List<String> listGroupsConcurrently(List<KafkaTestClient> clients) {
         clients.forEach(client -> client.sendRequest(new ListGroupsRequestData(), 5));
         return clients.stream().map(GroupListingTest::receiveListing).toList();
     }

@@ -6,6 +6,7 @@ import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.testkit.Simulation;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +47,16 @@ final class KafkaTestClient extends TestClient {
     static final String DISCONNECTED = "disconnected";
     private static final String GROUP_ID = "billing";
 
+    InetAddress address = InetAddress.getLoopbackAddress();
+
     KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
         super(simulation, Scenario.TIMEOUT_MS, loop, acceptor, null);
         clientId = "scenario";
+    }
+
+    @Override
+    public InetAddress getClientAddress() {
+        return address;
     }
 
     /** Creates a batch whose records have the IDs that the promise checkers expect, and the timestamp 0. */
