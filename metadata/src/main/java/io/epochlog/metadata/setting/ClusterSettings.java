@@ -20,11 +20,17 @@ public record ClusterSettings(Map<String, String> overrides) {
             "3",
             SettingType.createRange(1, 16).clampTo(TopicConfig.MIN_REPLICA_COUNT, 16),
             "Replicas of a new topic; fewer than 3 are raised.");
+
+    /**
+     * Lets applications run that rely on Kafka's default. It is off because a producer with a mistyped topic name would succeed. Turn
+     * it on for tests, or for applications that cannot create their topics (journal/kafka-applications.md).
+     */
     private static final CreationSetting AUTOMATIC_CREATION = new CreationSetting(
             "auto.create.topics.enable",
             "false",
             SettingType.BOOLEAN,
             "Whether a client's use of an unknown topic creates it. While it is unset, only Kafka Connect's sources do.");
+
     private static final List<CreationSetting> CREATION_SETTINGS =
             List.of(PARTITION_COUNT, REPLICATION_FACTOR, AUTOMATIC_CREATION);
 

@@ -126,6 +126,11 @@ public enum TopicSetting {
     FLUSH_MESSAGES(
             "flush.messages", "log.flush.interval.messages", Long.toString(Long.MAX_VALUE), SettingType.createLong(1)),
     FLUSH_MS("flush.ms", "log.flush.interval.ms", Long.toString(Long.MAX_VALUE), SettingType.createLong(0)),
+
+    /**
+     * Lets retention exceed the brokers' disks. It is off because it needs a bucket, on which the topic then permanently depends. Turn
+     * it on for topics that are kept much longer than they are read (journal/tiered-storage.md).
+     */
     REMOTE_STORAGE_ENABLE(
             "remote.storage.enable",
             "remote.storage.enable",

@@ -90,20 +90,32 @@ public final class Catalog {
             ValueType.LABEL.allowAuto(),
             "auto",
             "The name that brokers on one host share, so that placement separates them. auto is advertised.host.");
+
+    /**
+     * Lets a node serve other hosts without certificates or users. It is off so that a changed {@code listen.host} exposes no data.
+     * Turn it on only if every host that reaches the ports is trusted (journal/security.md).
+     */
     public static final Setting<Boolean> ALLOW_UNAUTHENTICATED = define(
             "allow.unauthenticated",
             ValueType.BOOLEAN,
             "false",
             "Permits ports without authentication beyond loopback. Whoever reaches them can read, write and delete all data.");
+
     public static final Setting<String> LOG_LEVEL =
             define("log.level", createChoice("debug", "info", "warn", "error"), "info", "Of the process log.");
     public static final Setting<String> LOG_FORMAT = define(
             "log.format", createChoice("text", "json"), "text", "Of the process log; json is one object per line.");
+
+    /**
+     * {@code io_uring} batches system calls, which saved no CPU time consistently. It is off because container runtimes often block it, and
+     * it excludes shards. Select it only after measuring a gain on the host (journal/server-runtime.md).
+     */
     public static final Setting<Optional<String>> TRANSPORT = define(
             "network.transport",
             createChoice("epoll", "io_uring", "nio").allowAuto(),
             "auto",
             "The kernel interface for sockets. auto is epoll on Linux and nio elsewhere.");
+
     public static final Setting<Optional<Long>> NETWORK_THREADS = define(
             "network.threads",
             createRange("threads", 0, 64).allowAuto(),

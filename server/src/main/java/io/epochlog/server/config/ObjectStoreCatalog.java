@@ -25,12 +25,18 @@ public final class ObjectStoreCatalog {
             "",
             "An S3-compatible service. Empty is Amazon S3 in that region.",
             null);
+
+    /**
+     * Avoids stored keys. It is off because outside AWS the service's link-local address can belong to anyone. Turn it on for
+     * brokers that have a role on EC2 or ECS (journal/tiered-storage.md).
+     */
     public static final Setting<Boolean> INSTANCE_METADATA_ENABLE = new Setting<>(
             "object.store.instance.metadata.enable",
             ValueType.BOOLEAN,
             "false",
             "Without other credentials, takes those of the container's or the EC2 instance's role from the metadata service.",
             null);
+
     public static final Setting<Long> TIMEOUT_MS = new Setting<>(
             "object.store.timeout.ms",
             ValueType.createRange("milliseconds", 100, 600_000),
