@@ -18,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A socket behind a Netty pipeline, which TLS and the transports other than epoll need. */
 final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements SocketIo {
+    /** A queued write of a few bytes holds up to this multiple of the memory that Netty counts for it. */
+    private static final int SMALL_WRITE_MEMORY_FACTOR = 4;
 
     private final Channel channel;
     private IoLoop loop;
     private Listener listener;
     private @Nullable ChannelFutureListener closeListener;
+
+    /** The bytes of {@link #writeBytes} that the socket has not taken. */
+    private long unsentBytes;
 
     ChannelSocketIo(IoLoop loop, Channel channel, Listener listener) {
         this.loop = loop;
@@ -77,7 +82,11 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
         ChannelFuture write =
                 channel.writeAndFlush(Sockets.allocateBuffer(sizeBytes).writeBytes(bytes));
         if (!write.isDone()) {
-            var _ = write.addListener(_ -> loop.execute(() -> listener.addUnsentBytes(-sizeBytes)));
+            unsentBytes += sizeBytes;
+            var _ = write.addListener(_ -> {
+                unsentBytes -= sizeBytes;
+                loop.execute(() -> listener.addUnsentBytes(-sizeBytes));
+            });
             listener.addUnsentBytes(sizeBytes);
         }
     }
@@ -105,7 +114,10 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        listener.setEncryptedBytes(TlsInputMeter.getAllocatedBytes(channel));
+        // The JDK's TLS answers each key update by itself, also to a client that reads nothing.
+        long tlsOutputBytes = SMALL_WRITE_MEMORY_FACTOR * Math.max(0, countPendingBytes() - unsentBytes);
+        listener.setEncryptedBytes(
+                Math.clamp(TlsInputMeter.getAllocatedBytes(channel) + tlsOutputBytes, 0, Integer.MAX_VALUE));
     }
 
     @Override

@@ -41,7 +41,7 @@ interface SocketIo {
         /** Reports bytes that had to be kept (positive), or that the socket has now taken (negative). */
         void addUnsentBytes(int deltaBytes);
 
-        /** Reports the memory that input holds before its decryption. */
+        /** Reports the memory of input before its decryption, and of unsent output that TLS itself has produced. */
         void setEncryptedBytes(int sizeBytes);
 
         void handleTlsFailure(String description);

@@ -25,6 +25,7 @@ final class ListenerKeys {
             "tls.certificate.file", SecurityCatalog.CLIENT_CERTIFICATE_FILE,
             "tls.key.file", SecurityCatalog.CLIENT_KEY_FILE,
             "tls.ca.file", SecurityCatalog.CLIENT_CA_FILE,
+            "tls.provider", SecurityCatalog.CLIENT_PROVIDER,
             "sasl.mechanisms", SecurityCatalog.SASL_MECHANISMS));
 
     private ListenerKeys() {}

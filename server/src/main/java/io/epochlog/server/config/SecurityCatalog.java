@@ -19,6 +19,18 @@ public final class SecurityCatalog {
     public static final Setting<Optional<Path>> CLIENT_CA_FILE = createFileSetting(
             "client.tls.ca.file",
             "The authorities whose certificates authenticate clients, in PEM. Turns mutual TLS and ACLs on.");
+
+    /**
+     * {@code jdk} accepts every type of client key, and the Java client's key updates. It is off because it triples the CPU time of the
+     * handshakes after a restart. Select it for clients with such a key, best on a listener of their own (journal/security.md).
+     */
+    public static final Setting<String> CLIENT_PROVIDER = new Setting<>(
+            "client.tls.provider",
+            ValueType.createChoice("auto", "jdk"),
+            "auto",
+            "auto prefers BoringSSL. jdk accepts P-521, EdDSA and RSASSA-PSS client keys under any authority, and takes three times the CPU for a handshake.",
+            null);
+
     public static final Setting<List<String>> SASL_MECHANISMS = new Setting<>(
             "client.sasl.mechanisms",
             new ValueType<>(
@@ -53,6 +65,7 @@ public final class SecurityCatalog {
             CLIENT_CERTIFICATE_FILE,
             CLIENT_KEY_FILE,
             CLIENT_CA_FILE,
+            CLIENT_PROVIDER,
             SASL_MECHANISMS,
             BOOTSTRAP_USER,
             BOOTSTRAP_PASSWORD_FILE,

@@ -3,6 +3,7 @@ package io.epochlog.server.security;
 import static io.epochlog.server.config.SecurityCatalog.CLIENT_CA_FILE;
 import static io.epochlog.server.config.SecurityCatalog.CLIENT_CERTIFICATE_FILE;
 import static io.epochlog.server.config.SecurityCatalog.CLIENT_KEY_FILE;
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_PROVIDER;
 import static io.epochlog.server.config.SecurityCatalog.PEER_CA_FILE;
 import static io.epochlog.server.config.SecurityCatalog.PEER_CERTIFICATE_FILE;
 import static io.epochlog.server.config.SecurityCatalog.PEER_KEY_FILE;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The TLS contexts that a node's files yield at one time. TLS comes from BoringSSL, whose handshakes take a third of the JDK's CPU time,
- * unless a certificate has a key that only the JDK negotiates (journal/security.md).
+ * unless a certificate has a key that only the JDK negotiates, or {@code client.tls.provider} selects that (journal/security.md).
  *
  * @param contextsByListener has the listeners with TLS
  * @param certificateExpiry when the first certificate that this node presents expires; {@code Instant.MAX} without TLS
@@ -58,6 +59,11 @@ record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByList
     private static final List<String> SERVER_USAGE_OIDS = List.of("1.3.6.1.5.5.7.3.1", "2.5.29.37.0");
 
     private static final int MAX_BORINGSSL_CURVE_BITS = 384;
+
+    static {
+        // As BoringSSL does. A connection keeps the principal of its first handshake.
+        System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+    }
 
     /** A controller has no clients, and reads only the peer files. */
     static NodeTls load(NodeConfig config) {
@@ -173,7 +179,9 @@ record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByList
         if (!allowsServerAuthentication(chain.getFirst())) {
             throw files.createError(CLIENT_CERTIFICATE_FILE, "has an extended key usage without serverAuth");
         }
-        SslProvider provider = selectProvider(Stream.concat(chain.stream().limit(1), authorities.stream()));
+        SslProvider provider = config.getValue(CLIENT_PROVIDER).equals("jdk")
+                ? SslProvider.JDK
+                : selectProvider(Stream.concat(chain.stream().limit(1), authorities.stream()));
         SslContextBuilder builder = SslContextBuilder.forServer(key, chain)
                 .protocols(TLS_1_3, TLS_1_2)
                 .ciphers(CLIENT_CIPHERS);

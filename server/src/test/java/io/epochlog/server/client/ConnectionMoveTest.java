@@ -8,15 +8,10 @@ import io.epochlog.kafka.connection.ClientSession;
 import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.config.ClientLimits;
-import io.epochlog.server.config.NodeConfig;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Transport;
 import io.epochlog.server.monitoring.PrometheusMetrics;
-import io.epochlog.server.security.NodeSecurity;
 import io.epochlog.server.security.TlsContext;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -24,13 +19,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -201,37 +193,9 @@ class ConnectionMoveTest {
     }
 
     private TlsContext createTls(Path directory) throws Exception {
-        Process process = new ProcessBuilder(
-                        "openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=broker -keyout broker.key -out broker.pem"
-                                .split(" "))
-                .directory(directory.toFile())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(process.waitFor()).as(output).isZero();
-        socketFactory = ((JdkSslContext) SslContextBuilder.forClient()
-                        .sslProvider(SslProvider.JDK)
-                        .trustManager(directory.resolve("broker.pem").toFile())
-                        .build())
-                .context()
-                .getSocketFactory();
-        NodeConfig config = new NodeConfig(
-                Map.of(
-                        "node.id",
-                        "1",
-                        "node.role",
-                        "broker",
-                        "data.directory",
-                        "data",
-                        "controllers",
-                        "7@127.0.0.1:28000",
-                        "client.tls.certificate.file",
-                        "broker.pem",
-                        "client.tls.key.file",
-                        "broker.key"),
-                directory);
-        return Objects.requireNonNull(
-                NodeSecurity.load(config).clientPorts().getFirst().tls());
+        SelfSignedTls tls = SelfSignedTls.createInDirectory(directory, "auto");
+        socketFactory = tls.socketFactory();
+        return tls.context();
     }
 
     /** Handles a few requests, and takes those that still arrive to the next loop. A violation reaches the fixture's failures. */

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,8 @@ class TlsFilesTest {
     @TempDir
     Path directory;
 
+    private String provider = "auto";
+
     @ParameterizedTest
     @ValueSource(
             strings = {P_256, "ec -pkeyopt ec_paramgen_curve:P-384", P_521, "rsa:2048", "rsa-pss", "ed25519", "ed448"})
@@ -48,6 +51,15 @@ class TlsFilesTest {
     void acceptsP521ClientOfP256Authority() throws Exception {
         createAllFiles(P_256);
         issueCertificate("client", "client-ca", P_521, "");
+        assertThat(connectClient(loadSecurity())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {P_521, "rsa-pss", "ed25519", "ed448"})
+    void jdkProviderAcceptsAnyClientKeyOfP256Authority(String keyType) throws Exception {
+        provider = "jdk";
+        createAllFiles(P_256);
+        issueCertificate("client", "client-ca", keyType, "");
         assertThat(connectClient(loadSecurity())).isEmpty();
     }
 
@@ -144,19 +156,19 @@ class TlsFilesTest {
     }
 
     private NodeConfig createConfig(String clientPortName) {
-        return new NodeConfig(
-                Map.of(
-                        "node.id", "1",
-                        "node.role", "broker",
-                        "data.directory", "data",
-                        "controllers", "7@127.0.0.1:28000",
-                        "peer.tls.certificate.file", "epochlog-node-1.pem",
-                        "peer.tls.key.file", "epochlog-node-1.key",
-                        "peer.tls.ca.file", "peer-ca.pem",
-                        "client.tls.certificate.file", clientPortName + ".pem",
-                        "client.tls.key.file", clientPortName + ".key",
-                        "client.tls.ca.file", "client-ca.pem"),
-                directory);
+        Map<String, String> entries = new HashMap<>(Map.of(
+                "node.id", "1",
+                "node.role", "broker",
+                "data.directory", "data",
+                "controllers", "7@127.0.0.1:28000",
+                "peer.tls.certificate.file", "epochlog-node-1.pem",
+                "peer.tls.key.file", "epochlog-node-1.key",
+                "peer.tls.ca.file", "peer-ca.pem",
+                "client.tls.certificate.file", clientPortName + ".pem",
+                "client.tls.key.file", clientPortName + ".key",
+                "client.tls.ca.file", "client-ca.pem"));
+        entries.put("client.tls.provider", provider);
+        return new NodeConfig(entries, directory);
     }
 
     private void createAllFiles(String keyType) throws Exception {
