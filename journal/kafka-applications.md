@@ -79,6 +79,7 @@ needs the flow's prefix, and then also sent `message.downconversion.enable`, whi
 
 On 7c51a7c2, 10 of the 14 scripts pass. The one for inodes can no longer exhaust them, and ends in its set-up. Three fail: a P-521 client under a P-256 authority and
 TLS key updates (both limits of BoringSSL; see security.md), and a file system with 16 KiB blocks, which is refused with its cause.
+The third was later [fixed](deployment-and-audit.md#large-blocks), and the other two have a setting.
 
 ## Debezium and librdkafka, once each
 

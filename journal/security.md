@@ -65,7 +65,33 @@ BoringSSL does not offer P-521, EdDSA or RSASSA-PSS keys for verification, and n
 | The JDK wherever a client certificate is requested | Rejected likewise: the documented set-up requests one |
 | The JDK if the authorities or a listener's own certificate have such a key | Chosen. A client's key is unknown until the provider has been selected, so one such key under other authorities still fails |
 
+### The JDK for all clients
+
+That would fix both open issues: such a client key, and the Java consumer's disconnect after 137 GB. The JDK then requests a key update for each record
+that it reads until the first answer arrives, and BoringSSL allows 32 in a row. It was built, and compared in three alternating runs on new clusters
+(three brokers and the clients on three cores of a busy machine). CPU time of the brokers, in s:
+
+| | BoringSSL | JDK |
+|---|---|---|
+| First 1,000 connections to one broker (`experiments/tls/measure_connections.py`) | 4.0, 4.5, 4.3 | 13.3, 13.2, 16.2 |
+| kcat writes 30,000 records of 10 KB | 9.2, 9.3, 9.3 | 12.5, 12.9, 10.6 |
+| kcat reads them, the second time | 0.8, 0.9, 1.0 | 1.7, 1.4, 1.3 |
+| Heap per connection, in KB | 4.7 | 7.8 |
+
+Nine more seconds of CPU at each restart cost more than one reconnect in 137 GB, so the default stays, and `client.tls.provider=jdk` selects the other
+design for one listener. The ClientHello does not reveal the client's key, so no choice per connection is possible.
+
+The trial found two faults of the JDK's path, which P-521 authorities could already select. It answers each key update, and a client that read no answers
+exhausted a heap of 160 MiB. Counting Netty's pending bytes did not prevent that; they now count fourfold. It also allowed TLS 1.2 renegotiation.
+
+### Between nodes
+
 A node's own key does not select the provider between nodes. One renewed certificate would otherwise pass its own check, and be refused by all other nodes.
+
+## Open ports
+
+A node refuses to listen beyond loopback without authentication, since whoever reaches a port can delete all data. A warning would go unread, and trusted
+networks exist, so `allow.unauthenticated` states that decision in the file.
 
 ## Reloading
 
