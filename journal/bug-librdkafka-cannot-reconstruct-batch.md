@@ -13,7 +13,7 @@ other settings did not show it.
 An untested hypothesis from its source: `rd_kafka_retry_msgq` computes each record's backoff from that record's retry count, and the rebuild stops at the first record
 whose backoff has not elapsed. A batch that is formed after a timeout could mix retry counts, and would then be rebuilt only in part.
 
-**Attempts to reproduce it.** None of 24 runs of 30 s against librdkafka's own mock cluster failed, with 40 or 80 producers and those settings. They varied the
+**Attempts to reproduce it.** None of 22 runs of 30 s against librdkafka's own mock cluster failed, with 40 or 80 producers and those settings. They varied the
 retriable errors and their share, disconnects, the round trip, the batch size and leader moves. So the hypothesis remains unconfirmed.
 
 **Why it counts as the client's.** `rd_kafka_msgset_writer_write_msgq` compares the last message ID of a rebuilt batch with the one that the client noted when it

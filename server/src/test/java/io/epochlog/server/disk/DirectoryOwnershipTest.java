@@ -38,7 +38,7 @@ class DirectoryOwnershipTest {
                 controllers=7@127.0.0.1:28000
                 data.directory=""" + dataDirectory);
 
-        assertThatThrownBy(() -> PeerCommands.recoverMetadata(configFile, Map.of(), Set.of(), false, 1_000))
+        assertThatThrownBy(() -> PeerCommands.recoverMetadata(configFile, Map.of(), Set.of(), 1_000))
                 .isInstanceOf(OperatorException.class)
                 .hasMessageContaining("sudo -u " + SERVICE_USER_ID);
         assertThat(directory.toFile().list()).containsExactly("node.properties");
