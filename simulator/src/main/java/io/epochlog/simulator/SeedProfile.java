@@ -9,6 +9,7 @@ public record SeedProfile(
         List<FaultKind> kinds,
         int initialFeatureVersion,
         boolean withTransactions,
+        boolean withUndeletion,
         boolean withTiering,
         boolean withShards) {
     public boolean hasFaults(FaultKind... requiredKinds) {

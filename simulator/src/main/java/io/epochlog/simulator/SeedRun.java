@@ -54,6 +54,7 @@ public final class SeedRun {
     private final Map<String, String> compactionSettings;
     private final ControllerLayout layout;
     private final boolean withTransactions;
+    private final boolean withUndeletion;
     private final @Nullable TieringWorkload tiering;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
@@ -66,6 +67,7 @@ public final class SeedRun {
         compactionSettings = CompactionWorkload.drawTopicSettings(seed, variant);
         layout = ControllerLayout.drawLayout(seed, variant);
         withTransactions = TransactionWorkload.isEnabled(seed, variant);
+        withUndeletion = InterruptedUndeletionCheck.isEnabled(seed, variant, kinds);
         cluster =
                 new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant, layout));
         addShards(seed);
@@ -103,6 +105,7 @@ public final class SeedRun {
                 run.kinds,
                 run.variant.initialFeatureVersion(),
                 run.withTransactions,
+                run.withUndeletion,
                 run.tiering != null,
                 run.cluster.hasShards());
     }
@@ -176,6 +179,10 @@ public final class SeedRun {
             simulation.runForMs(1_500);
             actors.forEach(actor -> actor.setStopped(true));
             UncleanedSourceFault.injectFault(cluster, new PartitionId(topic.id(), 0));
+            awaitQuiescence();
+        }
+        if (withUndeletion) {
+            new InterruptedUndeletionCheck(cluster, checker).runCheck();
             awaitQuiescence();
         }
         Invariants.checkState(

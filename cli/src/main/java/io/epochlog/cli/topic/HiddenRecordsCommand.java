@@ -43,6 +43,9 @@ abstract class HiddenRecordsCommand implements Runnable {
 
     abstract String describeResult();
 
+    /** Throws if the request has not affected all of {@code ranges}. */
+    void checkResult(ClusterView cluster, List<OffsetRange> ranges) {}
+
     @Override
     public final void run() {
         List<OffsetRange> ranges = ClusterView.queryCluster(connection, this::changeRanges);
@@ -73,6 +76,7 @@ abstract class HiddenRecordsCommand implements Runnable {
                 throw new CommandException("no deleted records of topic '" + name + "' are still stored");
             }
             cluster.executeRequest(createRequest(startOffsets));
+            checkResult(cluster, ranges);
         }
         return ranges;
     }
@@ -82,6 +86,20 @@ abstract class HiddenRecordsCommand implements Runnable {
         @Override
         OperatorRequest createRequest(Map<PartitionId, Long> startOffsets) {
             return new OperatorRequest.UndeleteRecords(startOffsets);
+        }
+
+        /** The oldest records can have been purged since they were listed. */
+        @Override
+        void checkResult(ClusterView cluster, List<OffsetRange> ranges) {
+            Topic topic = cluster.fetchTopic(name);
+            for (OffsetRange range : ranges) {
+                long startOffset = topic.partitions().get(range.partition()).getVisibleStartOffset();
+                if (startOffset > range.startOffset()) {
+                    throw new CommandException("the records were undeleted, but partition=" + range.partition()
+                            + " starts at offset=" + startOffset + " instead of " + range.startOffset()
+                            + ", because earlier ones were purged or have expired meanwhile");
+                }
+            }
         }
 
         @Override

@@ -75,23 +75,31 @@ public final class RecordDeletions {
                 .distinct()
                 .count();
         RequestException.requireWithinLimit("topicCount", Math.toIntExact(topicCount), 1);
-        request.startOffsets().forEach((partitionId, startOffset) -> {
-            RequestException.requireTopic(batch.getImage(), partitionId.topicId());
-            PartitionState state = RequestException.requirePartition(batch.getImage(), partitionId);
-            if (state.hiddenRanges().isEmpty()) {
-                return;
-            }
-            if (state.getVisibleStartOffset() != startOffset) {
+        request.startOffsets().forEach((partitionId, startOffset) -> undeleteBelow(batch, partitionId, startOffset));
+    }
+
+    private static void undeleteBelow(WriteBatch batch, PartitionId partitionId, long startOffset) {
+        RequestException.requireTopic(batch.getImage(), partitionId.topicId());
+        PartitionState state = RequestException.requirePartition(batch.getImage(), partitionId);
+        if (state.hiddenRanges().isEmpty()) {
+            // A resend finds a lower log start.
+            if (startOffset > 0 && state.minLogStartOffset() >= startOffset) {
                 throw new RequestException(
                         ControllerError.INVALID_REQUEST,
-                        "the log start of partition=" + partitionId.index() + " has moved from " + startOffset + " to "
-                                + state.getVisibleStartOffset()
-                                + "; raise the topic's retention limits if they were lowered, and repeat the command");
+                        "the records of partition=" + partitionId.index() + " below offset=" + startOffset
+                                + " have been purged; repeat the command for any other partitions");
             }
-            batch.putPartition(
-                    partitionId,
-                    PartitionTransitions.endEpoch(PartitionTransitions.changeHiddenRanges(state, List.of())));
-        });
+            return;
+        }
+        if (state.getVisibleStartOffset() != startOffset) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "the log start of partition=" + partitionId.index() + " has moved from " + startOffset + " to "
+                            + state.getVisibleStartOffset()
+                            + "; raise the topic's retention limits if they were lowered, and repeat the command");
+        }
+        batch.putPartition(
+                partitionId, PartitionTransitions.endEpoch(PartitionTransitions.changeHiddenRanges(state, List.of())));
     }
 
     /** Deletion evidence: an operator names records that are deleted for clients. */

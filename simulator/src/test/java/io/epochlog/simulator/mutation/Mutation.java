@@ -116,6 +116,24 @@ enum Mutation {
             "below deletedOffset",
             Patch.replaceCall(
                     "replication.leader.Leader#handleMetadata -> hideDeletedRecords", (code, _) -> code.pop2())),
+    R17_UNDELETION_OF_RECORDS_KEEPS_THE_EPOCH(
+            "reported earliestOffset",
+            Patch.replaceCall("controller.admin.RecordDeletions#undeleteBelow -> endEpoch", (_, _) -> {})),
+    R17_UNDELETION_RETURNS_WHILE_UNSTABLE(
+            ": UNDELETE_", Patch.overrideResult("controller.recovery.BarrierTracker#scheduleReply -> isStable", true)),
+    R17_UNDELETION_IS_SERVED_WHILE_UNSTABLE(
+            "was undone",
+            Patch.overrideResult("kafka.common.LeaderResolver#findServingLeader -> isUndeletionUnstable", false)),
+    R17_UNDELETION_MOVES_OFFSETS_WHILE_UNSTABLE(
+            "in an undeleted topic",
+            Patch.overrideResult("groups.common.TopicCatalog#<init> -> isUndeletionUnstable", false),
+            Patch.overrideResult("groups.partition.RestorableOffsets#reviewTopics -> isUndeletionUnstable", false)),
+    R17_UNDELETION_LACKS_OFFSETS_AFTER_UNSTABLE_PURGE(
+            "in an undeleted topic",
+            Patch.overrideResult("groups.common.TopicCatalog#isPurgeStable -> isStable", true)),
+    R17_UNDELETION_IS_MISSED_BY_OFFSET_FETCH(
+            "in an undeleted topic",
+            Patch.overrideResult("groups.OffsetFetchApi#mayOmitOffsets -> hasHiddenOffsets", false)),
     R16_RESTORED_CONTROLLERS_ACT(
             Patch.overrideResult("controller.protocol.MetadataReport#refusesImage -> equals", false),
             Patch.replaceCall(
@@ -322,6 +340,9 @@ enum Mutation {
         boolean hasFewKinds = profile.kinds().size() <= 10;
         if (name().matches("S\\d+_.*") && !profile.withTiering()) {
             return false;
+        }
+        if (name().startsWith("R17_UNDELETION_")) {
+            return profile.withUndeletion();
         }
         return switch (this) {
             case S11_FORCED_LEADER_IGNORES_BUCKET -> profile.hasFaults(FaultKind.FORCED_ELECTION);

@@ -176,6 +176,18 @@ final class UndeleteScenarioTest {
     }
 
     @Test
+    void undeletionOfRecordsFailsAfterTheirPurge() {
+        scenario.commitRecords(A, 3);
+        deleteRecords(2);
+        callController(new ControllerRequest.PurgeRecords(Map.of(PARTITION_ID, 2L)));
+
+        assertThat(scenario.callController(B, new ControllerRequest.UndeleteRecords(Map.of(PARTITION_ID, 2L))))
+                .isInstanceOfSatisfying(
+                        ControllerReply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("have been purged"));
+    }
+
+    @Test
     void undeletionOfRecordsFencesLeaderThatReachesNoController() {
         scenario.commitRecords(A, 3);
         deleteRecords(2);
