@@ -247,6 +247,18 @@ public final class MetadataImage {
         return topicId == null ? null : topics.get(topicId);
     }
 
+    /** Finds a topic by {@link Topic#getQualifiedName}, also if it has been undeleted since. */
+    public @Nullable Topic findTopicByQualifiedName(String qualifiedName) {
+        int separatorIndex = qualifiedName.indexOf(Topic.ID_SEPARATOR);
+        try {
+            return separatorIndex < 0
+                    ? findTopic(qualifiedName)
+                    : findTopic(UUID.fromString(qualifiedName.substring(separatorIndex + 1)));
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+
     /** R12: returns true only on committed evidence, never for a topic that is hidden, newer than this image or from another history. */
     public boolean isTopicDeleted(UUID topicId) {
         return !topics.containsKey(resolveClientId(topicId)) && deletedTopics.containsId(topicId);

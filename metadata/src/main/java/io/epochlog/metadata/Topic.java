@@ -24,6 +24,8 @@ public record Topic(
     /** The internal topic of consumer groups. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
 
+    static final char ID_SEPARATOR = '#';
+
     public Topic(UUID id, String name, TopicConfig config, List<PartitionState> partitions) {
         this(id, name, config, partitions, 0, null);
     }
@@ -41,6 +43,15 @@ public record Topic(
     public UUID getClientId() {
         List<UUID> aliasIds = getUndeleteState().aliasIds();
         return aliasIds.isEmpty() ? id : aliasIds.getLast();
+    }
+
+    /** R17: returns the name in an operator's requests and reports. That of a hidden topic is {@code NAME#ID}, which no other can have. */
+    public String getQualifiedName() {
+        return isHidden() ? name + ID_SEPARATOR + id : name;
+    }
+
+    public Topic withQualifiedName() {
+        return new Topic(id, getQualifiedName(), config, partitions, firstEpoch, undeleteState);
     }
 
     public boolean isInternal() {

@@ -99,7 +99,9 @@ public final class BrokerAwaitSafeStopCommand implements Runnable {
         }
         List<String> problems = new ArrayList<>();
         WritablePartitions writable = new WritablePartitions(cluster, cluster.fetchAllTopics());
-        for (Topic topic : writable.getRemainingTopics()) {
+        List<Topic> topics = new ArrayList<>(writable.getRemainingTopics());
+        topics.addAll(cluster.fetchHiddenTopicsExcept(topics));
+        for (Topic topic : topics) {
             int requiredCount = topic.config().getMinInSyncReplicas();
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionState partition = topic.partitions().get(index);

@@ -1,5 +1,6 @@
 package io.epochlog.cli.broker;
 
+import io.epochlog.cli.reassignment.ReassignmentRequests;
 import io.epochlog.cli.common.AdminCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.operator.ClusterView;
@@ -60,30 +61,12 @@ final class BrokerDecommissionCommand extends AdminCommand {
             throw new CommandException("broker %d still has %d replicas, because their moves were cancelled"
                     .formatted(brokerId, replicaCount));
         }
-        awaitHiddenTopics();
         printState(
                 "empty", "Broker %d has no replicas. Once it is stopped, the cluster forgets it.".formatted(brokerId));
     }
 
-    /** Kafka's listing of reassignments omits deleted topics, whose replicas move too. */
-    private void awaitHiddenTopics() {
-        List<String> names = Polling.pollUntil(
-                connection.getTimeout(),
-                Duration.ofSeconds(1),
-                () -> ClusterView.queryCluster(connection, ClusterView::fetchHiddenTopics).stream()
-                        .filter(topic -> topic.brokerIds().contains(brokerId))
-                        .map(HiddenTopic::name)
-                        .toList(),
-                List::isEmpty);
-        if (!names.isEmpty()) {
-            throw new CommandException(("broker %d still has replicas of the deleted topics %s, which are moving too;"
-                            + " run this command again, or 'epochlog topic delete --purge' for them")
-                    .formatted(brokerId, names));
-        }
-    }
-
     private void cancelDecommissioning(Admin admin) throws ExecutionException, InterruptedException {
-        long moveCount = admin.listPartitionReassignments().reassignments().get().values().stream()
+        long moveCount = ReassignmentRequests.listReassignments(admin, connection).values().stream()
                 .filter(move -> move.removingReplicas().contains(brokerId))
                 .count();
         sendRequest(new OperatorRequest.CancelDecommission(brokerId));

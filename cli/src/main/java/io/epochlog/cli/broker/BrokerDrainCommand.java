@@ -54,7 +54,7 @@ final class BrokerDrainCommand implements Runnable {
     }
 
     private long countLeaderships(ClusterView cluster) {
-        return cluster.fetchAllTopics().stream()
+        return cluster.fetchStoredTopics().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .filter(state -> state.leader() != null && state.leader().brokerId() == brokerId)
                 .count();

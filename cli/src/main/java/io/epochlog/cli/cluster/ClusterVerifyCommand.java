@@ -1,5 +1,6 @@
 package io.epochlog.cli.cluster;
 
+import java.util.function.Consumer;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.OutputOptions;
@@ -102,7 +103,11 @@ public final class ClusterVerifyCommand implements Callable<Integer> {
     /** Verifies all topics if {@code names} is empty. */
     public static Report verifyTopics(ClusterView cluster, List<String> names) {
         Map<String, List<PartitionVerifier.Result>> resultsByTopic = new LinkedHashMap<>();
-        cluster.visitTopics(names, topic -> resultsByTopic.put(topic.name(), verifyPartitions(cluster, topic)));
+        Consumer<Topic> verifier = topic -> resultsByTopic.put(topic.name(), verifyPartitions(cluster, topic));
+        cluster.visitTopics(names, verifier);
+        if (names.isEmpty()) {
+            cluster.visitHiddenTopics(verifier);
+        }
         List<PartitionDifference> differences = new ArrayList<>();
         Map<String, Integer> skippedReplicas = new TreeMap<>();
         int partitionCount = 0;

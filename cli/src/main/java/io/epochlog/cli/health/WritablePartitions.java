@@ -54,9 +54,9 @@ public final class WritablePartitions {
         return answeringBrokers.contains(broker);
     }
 
-    /** Returns false if the leader did not answer, as one of release 0.1.0 never does. */
+    /** Returns false if the leader did not answer, as one of release 0.1.0 never does, and for a hidden topic. */
     public boolean isRefusing(Topic topic, int index) {
-        return answeringBrokers.contains(topic.partitions().get(index).leader())
+        return !topic.isHidden() && answeringBrokers.contains(topic.partitions().get(index).leader())
                 && !writableIds.contains(new PartitionId(topic.id(), index));
     }
 

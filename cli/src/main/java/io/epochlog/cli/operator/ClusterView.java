@@ -1,5 +1,9 @@
 package io.epochlog.cli.operator;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.UUID;
+import java.util.HashSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ConnectionOptions;
@@ -149,11 +153,20 @@ public final class ClusterView {
      * {@link CommandException} of one that has been deleted.
      */
     public void visitTopics(List<String> names, Consumer<Topic> visitor) {
-        if (!names.isEmpty()) {
+        if (names.isEmpty()) {
+            visitExistingTopics(getTopicNames(), visitor);
+        } else {
             new LinkedHashSet<>(names).forEach(name -> visitor.accept(fetchTopic(name)));
-            return;
         }
-        for (String name : getTopicNames()) {
+    }
+
+    /** Like {@link #visitTopics} without names, for the hidden topics. */
+    public void visitHiddenTopics(Consumer<Topic> visitor) {
+        visitExistingTopics(cluster.hiddenTopicNames(), visitor);
+    }
+
+    private void visitExistingTopics(List<String> names, Consumer<Topic> visitor) {
+        for (String name : names) {
             Topic topic = findTopic(name);
             if (topic == null) {
                 continue;
@@ -205,10 +218,32 @@ public final class ClusterView {
                 .toList();
     }
 
-    /** Like {@link #fetchAllTopics}, but fails unless a controller confirmed the metadata. */
+    /** R17: returns every topic that has replicas. A hidden one has its {@link Topic#getQualifiedName} as its name. */
+    public List<Topic> fetchStoredTopics() {
+        List<Topic> topics = fetchAllTopics();
+        return Stream.concat(topics.stream(), fetchHiddenTopicsExcept(topics).stream())
+                .toList();
+    }
+
+    /** Like {@link #fetchStoredTopics}, but fails unless a controller confirmed the metadata. */
     public List<Topic> fetchConfirmedTopics() {
         requireCurrentMetadata();
-        return fetchAllTopics();
+        return fetchStoredTopics();
+    }
+
+    /** Returns the topics that were hidden when the view was created or are now, so that none is missed while it changes its state. */
+    public List<Topic> fetchHiddenTopicsExcept(List<Topic> knownTopics) {
+        Set<String> names = new LinkedHashSet<>(cluster.hiddenTopicNames());
+        if (isMetadataCurrent()) {
+            names.addAll(castResponse(
+                            sendToAnyBroker(new OperatorRequest.DescribeCluster()), OperatorResponse.Cluster.class)
+                    .hiddenTopicNames());
+        }
+        Set<UUID> knownIds = knownTopics.stream().map(Topic::id).collect(Collectors.toCollection(HashSet::new));
+        return names.stream()
+                .map(this::findTopic)
+                .filter(topic -> topic != null && knownIds.add(topic.id()))
+                .toList();
     }
 
     /** Returns the deleted topics that can be undeleted, the oldest deletion first. */

@@ -87,6 +87,9 @@ public final class QuarantineCatalog {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        if (selection.topicName == null) {
+            cluster.visitHiddenTopics(this::reportHiddenTopic);
+        }
         fileNamesByBrokerId.forEach((brokerId, fileNames) -> {
             if (!fileNames.containsAll(fetchFileNames(brokerId))) {
                 problems.add("broker " + brokerId + " has quarantined further records meanwhile");
@@ -97,6 +100,16 @@ public final class QuarantineCatalog {
                 .filter(QuarantineFile.Local.class::isInstance)
                 .forEach(file -> problems.add(
                         "--file " + file.getLocation() + " belongs to no selected partition of this cluster"));
+    }
+
+    /** R17: an operator who removed its files would lose records that an undeletion needs. */
+    private void reportHiddenTopic(Topic topic) {
+        if (ClusterView.selectPartitions(topic, null).stream()
+                .anyMatch(index -> topic.partitions().get(index).lastForcedEpoch() >= 0
+                        || !listFiles(topic, index).isEmpty())) {
+            problems.add("the deleted topic " + topic.name()
+                    + " can have quarantined records; undelete or purge it, and repeat this command");
+        }
     }
 
     private void visitSelectedPartitions(Visitor visitor, SharedFileSplitter splitter) {

@@ -66,7 +66,7 @@ public final class ReassignmentCommand {
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             int cancelledCount = ReassignmentRequests.cancelReassignments(
                     admin,
-                    admin.listPartitionReassignments().reassignments().get().keySet());
+                    ReassignmentRequests.listReassignments(admin, connection).keySet());
             output.print(
                     Map.of("cancelled_count", cancelledCount), () -> "Cancelled " + cancelledCount + " reassignments.");
         }

@@ -1,5 +1,10 @@
 package io.epochlog.cli.reassignment;
 
+import org.apache.kafka.clients.admin.PartitionReassignment;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.cli.common.ConnectionOptions;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +49,32 @@ public final class ReassignmentRequests {
         admin.incrementalAlterConfigs(Map.of(CLUSTER_RESOURCE, List.of(operation)))
                 .all()
                 .get();
+    }
+
+    /** R17: adds the moves of hidden topics, which Kafka's listing omits. */
+    public static Map<TopicPartition, PartitionReassignment> listReassignments(Admin admin, ConnectionOptions connection)
+            throws ExecutionException, InterruptedException {
+        Map<TopicPartition, PartitionReassignment> reassignments =
+                new HashMap<>(admin.listPartitionReassignments().reassignments().get());
+        for (Topic topic : ClusterView.queryCluster(connection, cluster -> cluster.fetchHiddenTopicsExcept(List.of()))) {
+            int index = 0;
+            for (PartitionState state : topic.partitions()) {
+                if (!state.targetReplicas().isEmpty()) {
+                    reassignments.put(new TopicPartition(topic.name(), index), describeReassignment(state));
+                }
+                index++;
+            }
+        }
+        return reassignments;
+    }
+
+    private static PartitionReassignment describeReassignment(PartitionState state) {
+        List<Integer> originalIds =
+                state.replicas().stream().limit(state.originalReplicaCount()).toList();
+        return new PartitionReassignment(
+                state.getCombinedReplicas(),
+                state.targetReplicas().stream().filter(id -> !originalIds.contains(id)).toList(),
+                state.replicas().stream().filter(id -> !state.targetReplicas().contains(id)).toList());
     }
 
     public static void startReassignments(

@@ -40,7 +40,7 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
             throws ExecutionException, InterruptedException {
         Map<String, Map<Integer, PartitionReassignment>> reassignmentsByTopic = new TreeMap<>();
         for (Map.Entry<TopicPartition, PartitionReassignment> entry :
-                admin.listPartitionReassignments().reassignments().get().entrySet()) {
+                ReassignmentRequests.listReassignments(admin, connection).entrySet()) {
             reassignmentsByTopic
                     .computeIfAbsent(entry.getKey().topic(), _ -> new TreeMap<>())
                     .put(entry.getKey().partition(), entry.getValue());

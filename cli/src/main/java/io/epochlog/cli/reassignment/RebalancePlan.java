@@ -1,5 +1,6 @@
 package io.epochlog.cli.reassignment;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.epochlog.cli.common.ByteRateConverter;
 import io.epochlog.cli.common.CommandException;
@@ -73,10 +74,14 @@ public record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<Par
         }
         Map<PartitionId, List<Integer>> replicaLists = new TreeMap<>();
         current.forEach((partitionId, assignment) -> replicaLists.put(partitionId, assignment.replicas()));
+        // Hidden topics have no load and are soon purged, so they move only between shards, which may have to be emptied.
+        Set<UUID> hiddenIds = topics.stream().filter(Topic::isHidden).map(Topic::id).collect(Collectors.toSet());
+        Map<PartitionId, List<Integer>> visibleLists = new TreeMap<>(replicaLists);
+        visibleLists.keySet().removeIf(partitionId -> hiddenIds.contains(partitionId.topicId()));
         replicaLists.putAll(
                 cluster.fetchControllers(STATUS_TIMEOUT_MS).balancingLoad()
-                        ? RebalancePlanner.planReplicaMoves(cluster.getBrokers(), replicaLists, peerLimit)
-                        : RebalancePlanner.planReassignments(cluster.getBrokers(), replicaLists, peerLimit));
+                        ? RebalancePlanner.planReplicaMoves(cluster.getBrokers(), visibleLists, peerLimit)
+                        : RebalancePlanner.planReassignments(cluster.getBrokers(), visibleLists, peerLimit));
         Map<PartitionId, Assignment> planned = planShards(cluster, topics, replicaLists, shardLimitsByBrokerId);
         List<PartitionChange> partitions = topics.stream()
                 .flatMap(topic -> describeChanges(cluster, topic, planned).stream())
@@ -120,11 +125,11 @@ public record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<Par
 
     /** Fails unless each changed partition that still exists in {@code topics} has its planned replicas. */
     public void requireCompletion(List<Topic> topics) {
-        Map<String, List<PartitionState>> statesByTopic =
-                topics.stream().collect(Collectors.toMap(Topic::name, Topic::partitions));
+        Map<UUID, List<PartitionState>> statesByTopic =
+                topics.stream().collect(Collectors.toMap(Topic::id, Topic::partitions));
         long mismatchCount = partitions.stream()
                 .filter(change -> {
-                    List<PartitionState> states = statesByTopic.getOrDefault(change.topic(), List.of());
+                    List<PartitionState> states = statesByTopic.getOrDefault(change.topicId(), List.of());
                     return change.partition() < states.size()
                             && !getAssignment(states.get(change.partition())).equals(change.createTarget());
                 })

@@ -153,12 +153,7 @@ public final class TopicDeletions {
                 topic.partitions().size(),
                 ageMs,
                 Math.max(0, topic.config().getUndeleteRetentionMs() - ageMs),
-                hasHadSuccessor(image, topic),
-                topic.partitions().stream()
-                        .flatMap(partition -> partition.replicas().stream())
-                        .distinct()
-                        .sorted()
-                        .toList());
+                hasHadSuccessor(image, topic));
     }
 
     private static RequestException createRefusal(String message) {

@@ -55,7 +55,7 @@ public final class ReassignmentHandler {
             for (ReassignableTopic requested : request.topics()) {
                 ReassignableTopicResponse topicResult = new ReassignableTopicResponse().setName(requested.name());
                 response.responses().add(topicResult);
-                Topic topic = context.getImage().findTopic(requested.name());
+                Topic topic = context.getImage().findTopicByQualifiedName(requested.name());
                 for (ReassignablePartition partition : requested.partitions()) {
                     ReassignablePartitionResponse result = new ReassignablePartitionResponse()
                             .setPartitionIndex(partition.partitionIndex())

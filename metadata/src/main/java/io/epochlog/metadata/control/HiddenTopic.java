@@ -7,7 +7,6 @@ import java.util.UUID;
  * R17: a deleted topic that can be undeleted.
  *
  * @param needsNewName whether its name has had a successor
- * @param brokerIds the brokers that hold a replica of it
  */
 public record HiddenTopic(
         UUID topicId,
@@ -15,5 +14,4 @@ public record HiddenTopic(
         int partitionCount,
         long ageMs,
         long remainingMs,
-        boolean needsNewName,
-        List<Integer> brokerIds) {}
+        boolean needsNewName) {}
