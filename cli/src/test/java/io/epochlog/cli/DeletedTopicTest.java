@@ -107,7 +107,7 @@ final class DeletedTopicTest {
         return switch (response) {
             case OperatorResponse.Cluster state ->
                 new OperatorResponse.Cluster(
-                        deletionConfirmed, state.brokers(), recreated ? state.topicNames() : List.of());
+                        deletionConfirmed, state.brokers(), recreated ? state.topicNames() : List.of(), List.of());
             case OperatorResponse.TopicState(Topic topic) ->
                 recreated
                         ? new OperatorResponse.TopicState(

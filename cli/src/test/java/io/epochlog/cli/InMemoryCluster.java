@@ -14,6 +14,7 @@ import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.UndeleteState;
 import io.epochlog.metadata.control.EarlyRelease;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.network.Endpoint;
@@ -31,6 +32,7 @@ public final class InMemoryCluster implements OperatorTransport {
     static final int OFFSETS_PER_BATCH = 3;
     private static final int BATCH_BYTES = 100_000;
     private static final UUID TOPIC_ID = new UUID(1, 1);
+    public static final String HIDDEN_NAME = "events#" + TOPIC_ID;
 
     public final Map<Integer, Log> logs = new TreeMap<>();
     public final Set<Integer> unreachableBrokerIds = new HashSet<>();
@@ -44,6 +46,7 @@ public final class InMemoryCluster implements OperatorTransport {
     public List<Integer> shardIndexes = List.of();
     public OffsetGaps gaps = OffsetGaps.NONE;
     public boolean writable = true;
+    public boolean hidden;
     final Set<Integer> staleBrokerIds = new HashSet<>();
     public Runnable checksumHook = () -> {};
     public int checksumCount;
@@ -84,11 +87,12 @@ public final class InMemoryCluster implements OperatorTransport {
                 new OperatorResponse.Cluster(
                         !staleBrokerIds.contains(broker.port()),
                         members.stream().map(this::describeBroker).toList(),
-                        List.of("events"));
+                        hidden ? List.of() : List.of("events"),
+                        hidden ? List.of(HIDDEN_NAME) : List.of());
             case OperatorRequest.DescribeTopic _ ->
                 new OperatorResponse.TopicState(new Topic(
                         TOPIC_ID,
-                        "events",
+                        hidden ? HIDDEN_NAME : "events",
                         TopicConfig.DEFAULTS,
                         List.of(new PartitionState(
                                         List.of(1, 2, 3),
@@ -102,7 +106,9 @@ public final class InMemoryCluster implements OperatorTransport {
                                         -1,
                                         0,
                                         gaps.gaps())
-                                .withShardIndexes(shardIndexes))));
+                                .withShardIndexes(shardIndexes)),
+                        0,
+                        UndeleteState.NONE.withDeletion(hidden ? 1 : 0, 0)));
             case OperatorRequest.DescribeReplicas _ ->
                 new OperatorResponse.Replicas(List.of(new ReplicaState(
                         new PartitionId(TOPIC_ID, 0),
@@ -124,7 +130,8 @@ public final class InMemoryCluster implements OperatorTransport {
                         fullShardIndexesByBroker,
                         lastEarlyRelease);
             case OperatorRequest.ListWritablePartitions _ ->
-                new OperatorResponse.WritablePartitions(writable ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
+                new OperatorResponse.WritablePartitions(
+                        writable && !hidden ? List.of(new PartitionId(TOPIC_ID, 0)) : List.of());
             case OperatorRequest.DescribeGaps _ -> new OperatorResponse.TopicGaps(Map.of(0, gaps));
             case OperatorRequest.ChecksumRange range -> computeChecksum(log, range);
             default -> new OperatorResponse.Failure("unexpected request=" + request);

@@ -111,9 +111,10 @@ final class GroupAdminApi {
         router.submitRequest(
                 groupId,
                 new PendingRequest<Optional<List<DeletedOffset>>>(
-                                (coordinatorPartition, reply) -> reply.complete(Optional.of(coordinatorPartition
-                                        .getRestorableOffsets()
-                                        .listDeletedOffsets(groupId))),
+                                (coordinatorPartition, reply) ->
+                                        reply.complete(Optional.of(coordinatorPartition.getRestorableOffsets())
+                                                .filter(offsets -> !offsets.hasDeletedPendingOffsets(groupId))
+                                                .map(offsets -> offsets.listDeletedOffsets(groupId))),
                                 _ -> Optional.empty(),
                                 callback)
                         .requireConfirmation());
@@ -158,7 +159,12 @@ final class GroupAdminApi {
                     .next()
                     .duplicate();
         });
+        if (result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()
+                && coordinatorPartition.getDeletionMarkerCount(groupId) > 0) {
+            result.setErrorCode(Errors.NONE.code());
+        }
         if (result.errorCode() == Errors.NONE.code()) {
+            coordinatorPartition.getSuccessorOffsets().handleGroupDeletion(groupId);
             for (TopicOffsets topic : coordinatorPartition.getOffsets().listTopics(groupId)) {
                 List<Integer> indexes = topic.listOffsets().stream()
                         .map(CommittedOffset::partitionIndex)
@@ -168,12 +174,7 @@ final class GroupAdminApi {
             coordinatorPartition.getTransactions().getPendingOffsets().removeGroup(groupId);
             coordinatorPartition.getOffsets().removeGroupIfEmpty(groupId);
         }
-        if (result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()
-                && coordinatorPartition.getDeletionMarkerCount(groupId) > 0) {
-            result.setErrorCode(Errors.NONE.code());
-        }
         if (result.errorCode() == Errors.NONE.code() || result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()) {
-            coordinatorPartition.getSuccessorOffsets().handleGroupDeletion(groupId);
             coordinatorPartition.getRestorableOffsets().handleGroupDeletion(groupId);
         }
         return result;

@@ -252,7 +252,10 @@ final class OffsetCommitApi {
                 name -> Stream.concat(removals.stream(), pendingRemovals.stream())
                         .anyMatch(removal -> removal.topicName().equals(name)));
         removals.forEach(coordinatorPartition::changeOffsets);
-        pendingRemovals.forEach(coordinatorPartition.getTransactions().getPendingOffsets()::removeSuperseded);
+        pendingRemovals.forEach(removal -> coordinatorPartition
+                .getTransactions()
+                .getPendingOffsets()
+                .removeSuperseded(removal, coordinatorPartition.getTopics()));
         return response;
     }
 

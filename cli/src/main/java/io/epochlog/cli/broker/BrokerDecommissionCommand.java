@@ -1,15 +1,11 @@
 package io.epochlog.cli.broker;
 
-import io.epochlog.cli.reassignment.ReassignmentRequests;
 import io.epochlog.cli.common.AdminCommand;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.operator.ClusterView;
+import io.epochlog.cli.reassignment.ReassignmentRequests;
 import io.epochlog.cli.reassignment.ReassignmentStatus;
 import io.epochlog.kafka.operator.OperatorRequest;
-import io.epochlog.launcher.Polling;
-import io.epochlog.metadata.control.HiddenTopic;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;

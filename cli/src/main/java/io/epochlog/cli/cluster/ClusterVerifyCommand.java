@@ -1,6 +1,5 @@
 package io.epochlog.cli.cluster;
 
-import java.util.function.Consumer;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.OutputOptions;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

@@ -59,6 +59,9 @@ public final class HealthQuery {
                 writable.getRemainingTopics().stream()
                         .map(topic -> describeTopic(topic, controllers, writable))
                         .toList());
+        List<Topic> storedTopics = new ArrayList<>(view.fetchHiddenTopicsExcept(writable.getRemainingTopics()));
+        List<String> hiddenPartitions = listIncompletePartitions(storedTopics);
+        storedTopics.addAll(writable.getRemainingTopics());
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
         controllers.declaredLostBrokerIds().forEach(awaitedBrokerIds::remove);
         ClusterHealth cluster = ClusterHealth.evaluateHealth(
@@ -68,19 +71,43 @@ public final class HealthQuery {
                 refusingPartitions);
         List<Integer> slowBrokerIds =
                 cluster.status() == ClusterHealth.Status.HEALTHY ? List.of() : view.fetchSlowBrokerIds();
-        List<HealthReport.Shard> offlineShards = listOfflineShards(writable.getRemainingTopics());
+        List<HealthReport.Shard> offlineShards = listOfflineShards(storedTopics);
         List<RefusedProducer> refusedProducers = fetchRefusedProducers();
         List<HealthReport.BucketProblem> bucketProblems = fetchBucketProblems();
         return new HealthReport(
-                controllers.hasFailure() || !offlineShards.isEmpty() || !bucketProblems.isEmpty()
+                controllers.hasFailure()
+                                || !offlineShards.isEmpty()
+                                || !bucketProblems.isEmpty()
+                                || !hiddenPartitions.isEmpty()
                         ? cluster.markDegraded()
                         : cluster,
                 slowBrokerIds,
                 List.copyOf(awaitedBrokerIds),
                 offlineShards,
+                hiddenPartitions,
                 bucketProblems,
                 refusedProducers,
                 controllers);
+    }
+
+    /** R17: no client uses a hidden topic, but the loss of further replicas would prevent its undeletion. */
+    private List<String> listIncompletePartitions(List<Topic> hiddenTopics) {
+        List<String> names = new ArrayList<>();
+        for (Topic topic : hiddenTopics) {
+            int index = 0;
+            for (PartitionState state : topic.partitions()) {
+                if (state.leader() == null) {
+                    awaitedBrokerIds.addAll(state.replicas());
+                }
+                if (state.leader() == null
+                        || state.isr().size() < state.replicas().size()
+                        || !liveBrokers.containsAll(state.isr())) {
+                    names.add(topic.name() + "-" + index);
+                }
+                index++;
+            }
+        }
+        return names;
     }
 
     private List<RefusedProducer> fetchRefusedProducers() {

@@ -18,6 +18,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
  *
  * @param awaitedBrokers the brokers that are down, are not declared lost, and hold a replica of a partition without a leader
  * @param offlineShards those of live brokers, whose disks were unusable at the start
+ * @param underReplicatedDeletedPartitions those of hidden topics that lack a leader or an in-sync replica
  * @param refusedProducers those of the last minutes; they do not affect the status
  */
 public record HealthReport(
@@ -25,6 +26,7 @@ public record HealthReport(
         List<Integer> slowBrokers,
         List<Integer> awaitedBrokers,
         List<Shard> offlineShards,
+        List<String> underReplicatedDeletedPartitions,
         List<BucketProblem> bucketProblems,
         List<RefusedProducer> refusedProducers,
         ControllerHealth controllers) {
@@ -54,6 +56,7 @@ public record HealthReport(
                         : failure);
         return new HealthReport(
                 cluster,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
@@ -114,7 +117,10 @@ public record HealthReport(
 
     public String formatSummary() {
         return cluster.hasResult()
-                ? cluster.formatSummary() + ClusterHealth.formatProblem("slow brokers", slowBrokers)
+                ? cluster.formatSummary()
+                        + ClusterHealth.formatProblem(
+                                "under-replicated partitions of deleted topics", underReplicatedDeletedPartitions)
+                        + ClusterHealth.formatProblem("slow brokers", slowBrokers)
                         + ClusterHealth.formatProblem("shards with a failed disk", offlineShards)
                         + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)
                         + "\n" + controllers.formatSummary()

@@ -56,7 +56,8 @@ public final class WritablePartitions {
 
     /** Returns false if the leader did not answer, as one of release 0.1.0 never does, and for a hidden topic. */
     public boolean isRefusing(Topic topic, int index) {
-        return !topic.isHidden() && answeringBrokers.contains(topic.partitions().get(index).leader())
+        return !topic.isHidden()
+                && answeringBrokers.contains(topic.partitions().get(index).leader())
                 && !writableIds.contains(new PartitionId(topic.id(), index));
     }
 

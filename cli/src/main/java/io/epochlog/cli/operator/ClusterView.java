@@ -1,9 +1,5 @@
 package io.epochlog.cli.operator;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.UUID;
-import java.util.HashSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.ConnectionOptions;
@@ -19,16 +15,20 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.HiddenTopic;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -235,9 +235,9 @@ public final class ClusterView {
     public List<Topic> fetchHiddenTopicsExcept(List<Topic> knownTopics) {
         Set<String> names = new LinkedHashSet<>(cluster.hiddenTopicNames());
         if (isMetadataCurrent()) {
-            names.addAll(castResponse(
-                            sendToAnyBroker(new OperatorRequest.DescribeCluster()), OperatorResponse.Cluster.class)
-                    .hiddenTopicNames());
+            names.addAll(
+                    castResponse(sendToAnyBroker(new OperatorRequest.DescribeCluster()), OperatorResponse.Cluster.class)
+                            .hiddenTopicNames());
         }
         Set<UUID> knownIds = knownTopics.stream().map(Topic::id).collect(Collectors.toCollection(HashSet::new));
         return names.stream()

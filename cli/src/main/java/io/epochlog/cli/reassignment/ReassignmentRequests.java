@@ -1,10 +1,9 @@
 package io.epochlog.cli.reassignment;
 
-import org.apache.kafka.clients.admin.PartitionReassignment;
+import io.epochlog.cli.common.ConnectionOptions;
+import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
-import io.epochlog.cli.operator.ClusterView;
-import io.epochlog.cli.common.ConnectionOptions;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.PartitionReassignment;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -52,11 +52,12 @@ public final class ReassignmentRequests {
     }
 
     /** R17: adds the moves of hidden topics, which Kafka's listing omits. */
-    public static Map<TopicPartition, PartitionReassignment> listReassignments(Admin admin, ConnectionOptions connection)
-            throws ExecutionException, InterruptedException {
+    public static Map<TopicPartition, PartitionReassignment> listReassignments(
+            Admin admin, ConnectionOptions connection) throws ExecutionException, InterruptedException {
         Map<TopicPartition, PartitionReassignment> reassignments =
                 new HashMap<>(admin.listPartitionReassignments().reassignments().get());
-        for (Topic topic : ClusterView.queryCluster(connection, cluster -> cluster.fetchHiddenTopicsExcept(List.of()))) {
+        for (Topic topic :
+                ClusterView.queryCluster(connection, cluster -> cluster.fetchHiddenTopicsExcept(List.of()))) {
             int index = 0;
             for (PartitionState state : topic.partitions()) {
                 if (!state.targetReplicas().isEmpty()) {
@@ -73,8 +74,12 @@ public final class ReassignmentRequests {
                 state.replicas().stream().limit(state.originalReplicaCount()).toList();
         return new PartitionReassignment(
                 state.getCombinedReplicas(),
-                state.targetReplicas().stream().filter(id -> !originalIds.contains(id)).toList(),
-                state.replicas().stream().filter(id -> !state.targetReplicas().contains(id)).toList());
+                state.targetReplicas().stream()
+                        .filter(id -> !originalIds.contains(id))
+                        .toList(),
+                state.replicas().stream()
+                        .filter(id -> !state.targetReplicas().contains(id))
+                        .toList());
     }
 
     public static void startReassignments(

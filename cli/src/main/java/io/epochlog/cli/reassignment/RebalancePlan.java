@@ -1,6 +1,5 @@
 package io.epochlog.cli.reassignment;
 
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.epochlog.cli.common.ByteRateConverter;
 import io.epochlog.cli.common.CommandException;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -74,8 +74,10 @@ public record RebalancePlan(long copyBytes, List<BrokerChange> brokers, List<Par
         }
         Map<PartitionId, List<Integer>> replicaLists = new TreeMap<>();
         current.forEach((partitionId, assignment) -> replicaLists.put(partitionId, assignment.replicas()));
-        // Hidden topics have no load and are soon purged, so they move only between shards, which may have to be emptied.
-        Set<UUID> hiddenIds = topics.stream().filter(Topic::isHidden).map(Topic::id).collect(Collectors.toSet());
+        // Hidden topics have no load and are soon purged, so they move only between shards, which may have to be
+        // emptied.
+        Set<UUID> hiddenIds =
+                topics.stream().filter(Topic::isHidden).map(Topic::id).collect(Collectors.toSet());
         Map<PartitionId, List<Integer>> visibleLists = new TreeMap<>(replicaLists);
         visibleLists.keySet().removeIf(partitionId -> hiddenIds.contains(partitionId.topicId()));
         replicaLists.putAll(

@@ -104,7 +104,8 @@ abstract class HiddenRecordsCommand implements Runnable {
 
         @Override
         String describeResult() {
-            return "Undeleted these records. Retention applies to them again. A group that has skipped them needs 'epochlog group reset-offsets'.";
+            return "Undeleted these records. Retention applies to them again. A group that has skipped them needs 'epochlog group reset-offsets'."
+                    + " After a forced election, run 'epochlog quarantine restore' for those that it removed.";
         }
     }
 

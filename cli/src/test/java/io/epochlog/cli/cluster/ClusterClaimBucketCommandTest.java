@@ -41,7 +41,7 @@ class ClusterClaimBucketCommandTest {
                 ClusterView.connect(
                         (_, request) -> request instanceof OperatorRequest.ClaimBucket
                                 ? remaining.next()
-                                : new OperatorResponse.Cluster(true, List.of(), List.of()),
+                                : new OperatorResponse.Cluster(true, List.of(), List.of(), List.of()),
                         List.of(new Endpoint("host", 1))),
                 delaysMs::add);
     }

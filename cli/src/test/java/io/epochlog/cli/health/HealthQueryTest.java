@@ -108,7 +108,8 @@ class HealthQueryTest {
                         state.brokers().stream()
                                 .map(broker -> broker.withLive(broker.identity().brokerId() != 1))
                                 .toList(),
-                        state.topicNames());
+                        state.topicNames(),
+                        state.hiddenTopicNames());
             case OperatorResponse.TopicState(Topic topic) ->
                 new OperatorResponse.TopicState(new Topic(
                         topic.id(),

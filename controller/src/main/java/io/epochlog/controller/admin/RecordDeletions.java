@@ -98,8 +98,7 @@ public final class RecordDeletions {
                             + state.getVisibleStartOffset()
                             + "; raise the topic's retention limits if they were lowered, and repeat the command");
         }
-        batch.putPartition(
-                partitionId, PartitionTransitions.endEpoch(PartitionTransitions.changeHiddenRanges(state, List.of())));
+        batch.putPartition(partitionId, PartitionTransitions.endEpoch(PartitionTransitions.undeleteRecords(state)));
     }
 
     /** Deletion evidence: an operator names records that are deleted for clients. */

@@ -63,8 +63,10 @@ public final class TopicDeletions {
             }
             return;
         }
-        UndeleteState state =
-                topic.getUndeleteState().withUndeletion(image.getHistory().lastBarrier());
+        // Retention resumes, and can expire at once what became due meanwhile. Those records stay restorable.
+        UndeleteState state = topic.getUndeleteState()
+                .withUndeletion(image.getHistory().lastBarrier())
+                .withLoweredLimit(retentionTimeMs.getAsLong());
         if (!request.name().equals(topic.name())) {
             checkNewName(image, topic, request.name());
             TopicOperations.checkUnusedId(image, request.aliasId());

@@ -225,6 +225,20 @@ public final class PartitionTransitions {
         return changeLogStart(state, state.minLogStartOffset(), hiddenRanges);
     }
 
+    /** R17: the hidden records that a forced election has removed can be restored from quarantine again. */
+    public static PartitionState undeleteRecords(PartitionState state) {
+        List<OffsetGap> gaps = state.offsetGaps().stream()
+                .map(gap -> gap.isInitial()
+                        ? gap
+                        : new OffsetGap(
+                                gap.epoch(),
+                                gap.startOffset(),
+                                gap.endOffset(),
+                                Math.min(gap.deletedOffset(), state.minLogStartOffset())))
+                .toList();
+        return changeIsr(state, state.isr(), state.lastStart(), state.minLogStartOffset(), List.of(), gaps);
+    }
+
     private static PartitionState changeLogStart(
             PartitionState state, long minLogStartOffset, List<HiddenRange> hiddenRanges) {
         return changeIsr(state, state.isr(), state.lastStart(), minLogStartOffset, hiddenRanges, state.offsetGaps());

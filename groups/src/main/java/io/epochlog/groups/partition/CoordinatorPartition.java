@@ -180,7 +180,7 @@ public final class CoordinatorPartition implements GroupHost {
 
     /** Applies a commit or a removal that is outside any transaction. */
     public void changeOffsets(OffsetChange change) {
-        transactions.getPendingOffsets().removeSuperseded(change);
+        transactions.getPendingOffsets().removeSuperseded(change, getTopics());
         if (change.removal()) {
             restorableOffsets.saveRemovedOffsets(change);
         }

@@ -8,6 +8,7 @@ import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.groups.offsets.SavedOffsets;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.transaction.PendingOffset;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.RetentionTimeSample;
 import io.epochlog.runtime.FeatureVersion;
@@ -64,9 +65,12 @@ public final class RestorableOffsets {
         coordinatorPartition.getTransactions().getPendingOffsets().renameTopics(topics);
     }
 
-    /** Applies an offset of a committed transaction, whose topic can have been deleted since it arrived. */
-    void applyPendingCommit(OffsetChange commit) {
-        if (mayBeRestored(commit.topicId())) {
+    /** Applies an offset of a committed transaction, which, like its topic, can have been deleted since it arrived. */
+    void applyPendingCommit(PendingOffset pending) {
+        OffsetChange commit = pending.toChange();
+        if (pending.deleted()) {
+            saveDeletedOffsets(commit);
+        } else if (mayBeRestored(commit.topicId())) {
             saveOffsets(hiddenOffsets, createKey(commit.groupId(), commit.topicId()), commit.offsets());
         } else if (!coordinatorPartition.getTopics().isTopicDeleted(commit.topicId())) {
             coordinatorPartition.getWriter().addOffsetChange(commit);
@@ -76,7 +80,13 @@ public final class RestorableOffsets {
     /** Returns whether the group has committed or pending offsets that an undeletion would return. */
     public boolean hasHiddenOffsets(String groupId) {
         return !listSavedOffsets(hiddenOffsets, groupId).isEmpty()
-                || coordinatorPartition.getTransactions().getPendingOffsets().hasOffsets(groupId, this::mayBeRestored);
+                || listPendingOffsets(groupId).stream()
+                        .anyMatch(pending -> mayBeRestored(TopicCatalog.toKafkaUuid(pending.topicId())));
+    }
+
+    /** Returns whether an open transaction can still change the group's deleted offsets. */
+    public boolean hasDeletedPendingOffsets(String groupId) {
+        return listPendingOffsets(groupId).stream().anyMatch(PendingOffset::deleted);
     }
 
     /** Must precede {@code removal}. */
@@ -150,6 +160,15 @@ public final class RestorableOffsets {
                 deletedOffsets.putValue(saved.key(), null);
             }
         }
+    }
+
+    void saveDeletedOffsets(OffsetChange commit) {
+        saveDeletedOffsets(createKey(commit.groupId(), commit.topicId()), commit.offsets());
+        limitMemory();
+    }
+
+    private List<PendingOffset> listPendingOffsets(String groupId) {
+        return coordinatorPartition.getTransactions().getPendingOffsets().listOffsets(groupId);
     }
 
     private boolean mayBeRestored(Uuid clientTopicId) {

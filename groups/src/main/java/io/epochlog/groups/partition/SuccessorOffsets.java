@@ -114,26 +114,45 @@ public final class SuccessorOffsets {
         }
     }
 
+    /** R17: the offsets that the markers imply stay restorable. Must precede the removal of the group's offsets. */
     public void handleGroupDeletion(String groupId) {
-        listMarkers(groupId).forEach(this::removeMarker);
+        for (DeletionMarker marker : listMarkers(groupId)) {
+            OffsetChange commit = findImpliedCommit(marker);
+            if (commit != null) {
+                coordinatorPartition.getRestorableOffsets().saveDeletedOffsets(commit);
+            }
+            removeMarker(marker);
+        }
     }
 
     /** Stores the first offsets if the group has a marker and the successor exists. Throws at the memory limit. */
     public void replaceMarker(String groupId, String topicName) {
         DeletionMarker marker = new DeletionMarker(groupId, topicName);
-        TopicMetadata successor = findSuccessor(marker);
-        if (successor == null || !hasMarker(groupId, topicName)) {
+        OffsetChange commit = hasMarker(groupId, topicName) ? findImpliedCommit(marker) : null;
+        if (commit == null) {
             return;
         }
-        List<Integer> indexes =
-                IntStream.range(0, successor.partitionCount()).boxed().toList();
-        List<CommittedOffset> offsets = listFirstOffsets(groupId, successor, indexes);
-        if (!offsets.isEmpty()) {
-            OffsetChange commit = new OffsetChange(groupId, topicName, successor.id(), offsets, false);
+        if (!commit.offsets().isEmpty()) {
             coordinatorPartition.getOffsetMemory().checkCommits(List.of(commit));
             coordinatorPartition.getWriter().addOffsetChange(commit);
         }
         removeMarker(marker);
+    }
+
+    /** Returns null without a successor. */
+    private @Nullable OffsetChange findImpliedCommit(DeletionMarker marker) {
+        TopicMetadata successor = findSuccessor(marker);
+        if (successor == null) {
+            return null;
+        }
+        List<Integer> indexes =
+                IntStream.range(0, successor.partitionCount()).boxed().toList();
+        return new OffsetChange(
+                marker.groupId(),
+                marker.topicName(),
+                successor.id(),
+                listFirstOffsets(marker.groupId(), successor, indexes),
+                false);
     }
 
     /**

@@ -9,7 +9,11 @@ import io.epochlog.runtime.codec.Codec;
 import java.util.List;
 import java.util.UUID;
 
-/** An offset that a transaction has committed for a group, until its marker. {@code sequence} orders them by arrival. */
+/**
+ * An offset that a transaction has committed for a group, until its marker. {@code sequence} orders them by arrival.
+ *
+ * @param deleted R17: whether a request has deleted it since, so that the transaction's commit only makes it restorable
+ */
 public record PendingOffset(
         long sequence,
         ProducerIdentity producer,
@@ -17,7 +21,8 @@ public record PendingOffset(
         String groupId,
         String topicName,
         UUID topicId,
-        CommittedOffset offset) {
+        CommittedOffset offset,
+        boolean deleted) {
     public static final Codec<PendingOffset> CODEC = Codec.deriveFrom(PendingOffset.class);
 
     public long estimateHeapBytes() {
@@ -34,10 +39,14 @@ public record PendingOffset(
 
     PendingOffset withTopic(Topic topic) {
         return new PendingOffset(
-                sequence, producer, transactionNumber, groupId, topic.name(), topic.getClientId(), offset);
+                sequence, producer, transactionNumber, groupId, topic.name(), topic.getClientId(), offset, deleted);
     }
 
-    OffsetChange toChange() {
+    PendingOffset withDeletion() {
+        return new PendingOffset(sequence, producer, transactionNumber, groupId, topicName, topicId, offset, true);
+    }
+
+    public OffsetChange toChange() {
         return new OffsetChange(groupId, topicName, TopicCatalog.toKafkaUuid(topicId), List.of(offset), false);
     }
 }

@@ -6,7 +6,6 @@ import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.transaction.ProducerIdentity;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,7 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
-import org.apache.kafka.common.Uuid;
+import java.util.stream.Stream;
 
 /**
  * The offsets of open transactions in one offsets partition. They are kept apart from the committed ones until their marker.
@@ -50,18 +49,19 @@ public final class PendingOffsets {
 
     public boolean isPending(String groupId, String topicName, int partitionIndex) {
         return !offsetsByPosition.isEmpty()
-                && offsetsByPosition.containsKey(new Position(groupId, topicName, partitionIndex));
+                && streamOffsets(groupId, topicName, partitionIndex).anyMatch(pending -> !pending.deleted());
     }
 
-    public boolean hasOffsets(String groupId, Predicate<Uuid> topicFilter) {
+    public List<PendingOffset> listOffsets(String groupId) {
         return table.getValues().stream()
-                .anyMatch(pending -> pending.groupId().equals(groupId)
-                        && topicFilter.test(TopicCatalog.toKafkaUuid(pending.topicId())));
+                .filter(pending -> pending.groupId().equals(groupId))
+                .toList();
     }
 
     /** Returns {@code Long.MAX_VALUE} if none is pending. */
     public long findLowestOffset(String groupId, String topicName, int partitionIndex) {
-        return offsetsByPosition.getOrDefault(new Position(groupId, topicName, partitionIndex), Set.of()).stream()
+        return streamOffsets(groupId, topicName, partitionIndex)
+                .filter(pending -> !pending.deleted())
                 .mapToLong(pending -> pending.offset().offset())
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -87,16 +87,27 @@ public final class PendingOffsets {
                     commit.groupId(),
                     commit.topicName(),
                     topicId,
-                    offset);
+                    offset,
+                    false);
             table.putValue(pending.sequence(), pending);
             addToIndexes(pending);
             connectionOrder.recordAddition(owner, connectionOpenNanos);
         }
     }
 
-    /** Drops the pending offsets that {@code change}, which is outside any transaction, overrides. */
-    public void removeSuperseded(OffsetChange change) {
-        removeOffsets(change, _ -> true);
+    /** Overrides the pending offsets by {@code change}, which is outside any transaction. A removal spares those of a hidden topic. */
+    public void removeSuperseded(OffsetChange change, TopicCatalog topics) {
+        if (!change.removal()) {
+            removeOffsets(change, _ -> true);
+            return;
+        }
+        change.listPartitionIndexes().stream()
+                .flatMap(index -> streamOffsets(change.groupId(), change.topicName(), index))
+                .filter(pending -> topics.topicMetadata(TopicCatalog.toKafkaUuid(pending.topicId()))
+                        .isPresent())
+                .distinct()
+                .toList()
+                .forEach(this::markDeleted);
     }
 
     /** R17: moves the offsets of each topic that was undeleted under another name to that name, once that is stable. */
@@ -106,49 +117,53 @@ public final class PendingOffsets {
             if (topic != null
                     && !topics.isUndeletionUnstable(topic)
                     && !topic.getClientId().equals(pending.topicId())) {
-                PendingOffset renamed = pending.withTopic(topic);
-                table.putValue(renamed.sequence(), renamed);
-                addToIndexes(renamed);
-                removeFromIndex(offsetsByPosition, getPosition(pending), pending);
-                removeFromIndex(offsetsByOwner, getOwner(pending), pending);
+                replaceOffset(pending, pending.withTopic(topic));
             }
         }
     }
 
     public void removeGroup(String groupId) {
-        table.getValues().stream()
-                .filter(pending -> pending.groupId().equals(groupId))
-                .toList()
-                .forEach(this::removeOffset);
+        listOffsets(groupId).forEach(this::markDeleted);
     }
 
-    /** Removes the transaction's offsets, and returns those that take effect. */
-    public List<OffsetChange> endTransaction(Owner owner, boolean committed) {
-        List<OffsetChange> changes = new ArrayList<>();
-        for (PendingOffset pending : List.copyOf(offsetsByOwner.getOrDefault(owner, Set.of()))) {
-            removeOffset(pending);
-            if (committed) {
-                changes.add(pending.toChange());
-                removeOffsets(changes.getLast(), other -> other.sequence() < pending.sequence());
-            }
+    /** Removes the transaction's offsets, and returns those that it commits. */
+    public List<PendingOffset> endTransaction(Owner owner, boolean committed) {
+        List<PendingOffset> offsets = List.copyOf(offsetsByOwner.getOrDefault(owner, Set.of()));
+        offsets.forEach(this::removeOffset);
+        if (!committed) {
+            return List.of();
         }
-        return changes;
+        offsets.forEach(pending -> removeOffsets(pending.toChange(), other -> other.sequence() < pending.sequence()));
+        return offsets;
     }
 
-    private void removeOffsets(OffsetChange change, Predicate<PendingOffset> condition) {
+    private Stream<PendingOffset> streamOffsets(String groupId, String topicName, int partitionIndex) {
+        return offsetsByPosition.getOrDefault(new Position(groupId, topicName, partitionIndex), Set.of()).stream();
+    }
+
+    private void removeOffsets(OffsetChange commit, Predicate<PendingOffset> condition) {
         if (!offsetsByPosition.isEmpty()) {
-            for (CommittedOffset offset : change.offsets()) {
-                offsetsByPosition
-                        .getOrDefault(
-                                new Position(change.groupId(), change.topicName(), offset.partitionIndex()), Set.of())
-                        .stream()
-                        .filter(other ->
-                                change.removal() || other.topicId().equals(TopicCatalog.toUuid(change.topicId())))
+            for (CommittedOffset offset : commit.offsets()) {
+                streamOffsets(commit.groupId(), commit.topicName(), offset.partitionIndex())
+                        .filter(other -> other.topicId().equals(TopicCatalog.toUuid(commit.topicId())))
                         .filter(condition)
                         .toList()
                         .forEach(this::removeOffset);
             }
         }
+    }
+
+    private void markDeleted(PendingOffset pending) {
+        if (!pending.deleted()) {
+            replaceOffset(pending, pending.withDeletion());
+        }
+    }
+
+    private void replaceOffset(PendingOffset previous, PendingOffset next) {
+        table.putValue(next.sequence(), next);
+        addToIndexes(next);
+        removeFromIndex(offsetsByPosition, getPosition(previous), previous);
+        removeFromIndex(offsetsByOwner, getOwner(previous), previous);
     }
 
     private void addToIndexes(PendingOffset pending) {

@@ -188,6 +188,17 @@ class RestorableOffsetsTest {
     }
 
     @Test
+    void keepsFirstOffsetsInSuccessorOfDeletedGroup() {
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        fixture.createSuccessor("events", 2, 8, FIRST_OFFSET, TopicConfig.DEFAULTS);
+        deleteGroup("billing");
+
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(-1L, -1L);
+        assertThat(fixture.listDeletedOffsets("billing"))
+                .containsExactly(new DeletedOffset("events", 0, 0, -1, ""), new DeletedOffset("events", 1, 0, -1, ""));
+    }
+
+    @Test
     void keepsDeletedOffsetsForUndeleteRetention() {
         OffsetDeleteRequestData request = new OffsetDeleteRequestData().setGroupId("billing");
         request.topics()

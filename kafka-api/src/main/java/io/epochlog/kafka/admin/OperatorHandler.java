@@ -165,9 +165,11 @@ public final class OperatorHandler implements RequestDecoder {
             case OperatorRequest.ListDeletedOffsets(String groupId) ->
                 groups.listDeletedOffsets(
                         groupId,
-                        offsets -> callback.accept(offsets.<OperatorResponse>map(OperatorResponse.DeletedOffsets::new)
-                                .orElseGet(() ->
-                                        new OperatorResponse.Failure("this broker is not the group's coordinator"))));
+                        offsets -> callback.accept(
+                                offsets.<OperatorResponse>map(OperatorResponse.DeletedOffsets::new)
+                                        .orElseGet(
+                                                () -> new OperatorResponse.Failure(
+                                                        "this broker is not the group's coordinator, or a transaction with deleted offsets is still open"))));
             default ->
                 context.sendToController(
                         new ControllerRequest.ListHiddenTopics(),
@@ -213,7 +215,11 @@ public final class OperatorHandler implements RequestDecoder {
                 image.getBrokers().stream()
                         .map(broker -> broker.withProfile(broker.profile().selectListener(listenerName)))
                         .toList(),
-                image.listVisibleTopics().stream().map(Topic::name).sorted().toList());
+                image.listVisibleTopics().stream().map(Topic::name).sorted().toList(),
+                image.listHiddenTopics().stream()
+                        .map(Topic::getQualifiedName)
+                        .sorted()
+                        .toList());
     }
 
     private static OperatorResponse describeControllers(ControllerReply reply) {
@@ -232,11 +238,11 @@ public final class OperatorHandler implements RequestDecoder {
     }
 
     private OperatorResponse describeTopic(String name, boolean imageCurrent) {
-        Topic topic = context.getImage().findTopic(name);
+        Topic topic = context.getImage().findTopicByQualifiedName(name);
         return topic == null
                 ? new OperatorResponse.Failure(
                         ApiError.reportUnknownTopic(name, imageCurrent).message())
-                : new OperatorResponse.TopicState(topic);
+                : new OperatorResponse.TopicState(topic.withQualifiedName());
     }
 
     private void releaseOffsets(OperatorRequest.ReleaseOffsets request, Consumer<OperatorResponse> callback) {

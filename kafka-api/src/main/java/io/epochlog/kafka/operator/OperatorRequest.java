@@ -16,7 +16,7 @@ public sealed interface OperatorRequest {
     @WireTag(1)
     record DescribeCluster() implements OperatorRequest {}
 
-    /** Answered with {@code TopicState}. */
+    /** Answered with {@code TopicState}. Both name a hidden topic by its qualified name. */
     @WireTag(2)
     record DescribeTopic(String name) implements OperatorRequest {}
 

@@ -28,9 +28,13 @@ public sealed interface OperatorResponse {
     @WireTag(2)
     record Failure(String message) implements OperatorResponse {}
 
-    /** {@code imageCurrent} is false if no controller confirmed the broker's metadata. */
+    /** {@code imageCurrent} is false if no controller confirmed the broker's metadata. {@code hiddenTopicNames} are qualified names. */
     @WireTag(3)
-    record Cluster(boolean imageCurrent, List<BrokerState> brokers, List<String> topicNames)
+    record Cluster(
+            boolean imageCurrent,
+            List<BrokerState> brokers,
+            List<String> topicNames,
+            @Since(4) List<String> hiddenTopicNames)
             implements OperatorResponse {}
 
     @WireTag(4)

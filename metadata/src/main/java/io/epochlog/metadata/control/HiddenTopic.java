@@ -1,6 +1,5 @@
 package io.epochlog.metadata.control;
 
-import java.util.List;
 import java.util.UUID;
 
 /**
@@ -9,9 +8,4 @@ import java.util.UUID;
  * @param needsNewName whether its name has had a successor
  */
 public record HiddenTopic(
-        UUID topicId,
-        String name,
-        int partitionCount,
-        long ageMs,
-        long remainingMs,
-        boolean needsNewName) {}
+        UUID topicId, String name, int partitionCount, long ageMs, long remainingMs, boolean needsNewName) {}

@@ -9,6 +9,8 @@ import static io.epochlog.simulator.scenario.Scenario.TOPIC_ID;
 import static io.epochlog.simulator.scenario.Scenario.TOPIC_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.TopicIds;
@@ -23,8 +25,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -125,6 +130,48 @@ final class UndeleteScenarioTest {
         }
 
         assertThat(fetchGroupOffset(name)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsOffsetOfTransactionThatCommitsAfterDeletionOfOffsets(boolean deletesGroup) {
+        scenario.commitRecords(A, 3);
+        KafkaTestClient coordinator = connectToCoordinator();
+        assertThat(coordinator.commitGroupOffset(1)).isEqualTo("committed");
+        OffsetTransaction transaction = new OffsetTransaction(coordinator);
+        transaction.addOffset(3, -1);
+        if (deletesGroup) {
+            connectToCoordinator().callApi(new DeleteGroupsRequestData().setGroupsNames(List.of("billing")), 2);
+        } else {
+            deleteGroupOffset(connectToCoordinator());
+        }
+        OperatorRequest listing = new OperatorRequest.ListDeletedOffsets("billing");
+        assertThat(coordinator.callOperator(listing)).isInstanceOf(OperatorResponse.Failure.class);
+        transaction.commitTransaction();
+        scenario.runForMs(1_000);
+
+        assertThat(fetchGroupOffset(TOPIC_NAME)).isEqualTo(-1);
+        assertThat(((OperatorResponse.DeletedOffsets) coordinator.callOperator(listing)).offsets())
+                .extracting(offset -> offset.offset())
+                .containsExactly(3L);
+    }
+
+    @Test
+    void deletionOfSuccessorOffsetKeepsPendingOffsetOfHiddenTopic() {
+        scenario.commitRecords(A, 3);
+        KafkaTestClient coordinator = connectToCoordinator();
+        assertThat(coordinator.commitGroupOffset(1)).isEqualTo("committed");
+        OffsetTransaction transaction = new OffsetTransaction(coordinator);
+        transaction.addOffset(3, -1);
+        callController(new ControllerRequest.DeleteTopic(TOPIC_ID));
+        createTopic(SUCCESSOR_ID, TOPIC_NAME);
+        assertThat(coordinator.commitGroupOffset(4)).isEqualTo("committed");
+        deleteGroupOffset(connectToCoordinator());
+        transaction.commitTransaction();
+        scenario.runForMs(1_000);
+        callController(createUndeletion("restored"));
+
+        assertThat(fetchGroupOffset("restored")).isEqualTo(3);
     }
 
     @Test
@@ -260,6 +307,35 @@ final class UndeleteScenarioTest {
         scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 4);
     }
 
+    @Test
+    void keepsRecordsThatBecameDueWhileTopicWasHidden() {
+        setRetention(false, "10000");
+        scenario.runForMs(RETENTION_MS + 1_000);
+        scenario.commitRecords(A, 3);
+        callController(new ControllerRequest.DeleteTopic(TOPIC_ID));
+        scenario.runForMs(20_000);
+        callController(createUndeletion(TOPIC_NAME));
+        scenario.waitUntil(() -> scenario.getState().getVisibleStartOffset() == 3);
+
+        setRetention(false, "-1");
+        undeleteRecords(3);
+        assertThat(scenario.connectClient(A).fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2]");
+    }
+
+    @Test
+    void undeletedRecordsThatForcedElectionRemovedAreNoLongerMarkedAsDeleted() {
+        scenario.commitRecords(A, 1);
+        scenario.getNode(C).kill();
+        scenario.commitRecords(A, 2);
+        deleteRecords(3);
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
+        assertThat(scenario.getState().offsetGaps().getLast().deletedOffset()).isEqualTo(3);
+
+        undeleteRecords(3);
+        assertThat(scenario.getState().offsetGaps().getLast().deletedOffset()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fillingDiskPurgesOldestHiddenDataBeforeItRefusesWrites(boolean deletesTopic) {
@@ -296,6 +372,16 @@ final class UndeleteScenarioTest {
     private ControllerReply.ControllerStatus describeControllers() {
         return (ControllerReply.ControllerStatus)
                 scenario.callController(B, new ControllerRequest.DescribeControllers());
+    }
+
+    private static void deleteGroupOffset(KafkaTestClient coordinator) {
+        OffsetDeleteRequestData request = new OffsetDeleteRequestData().setGroupId("billing");
+        request.topics()
+                .add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
+                        .setName(TOPIC_NAME)
+                        .setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
+        assertThat(((OffsetDeleteResponseData) coordinator.callApi(request, 0)).errorCode())
+                .isZero();
     }
 
     private void setRetention(boolean setsDefault, String retentionMs) {
