@@ -164,6 +164,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [An elected leader cut its log at its high watermark](bug-elected-leader-cut.md)
 - [Followers that had emptied their logs were elected](bug-emptied-followers.md)
 - [Repair took an emptied replica for evidence that a batch is uncommitted](bug-emptied-replica-as-evidence.md)
+- [Two repairs of compacted logs never ended](bug-endless-repairs-of-compacted-logs.md)
 - [Equal records under a reused sequence were acknowledged and dropped (L10)](bug-equal-records-under-reused-sequence.md)
 - [A renumbered retry with a timestamp over an hour ahead was stored twice](bug-estimated-timestamp-bound-too-low.md)
 - [Compressed batches and abandoned lookups cost a broker its leaderships](bug-expensive-requests.md)

@@ -9,12 +9,14 @@ import io.epochlog.simulator.client.KeyedRecords;
 import io.epochlog.simulator.client.PositionValidation;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -182,6 +184,26 @@ final class CompactionScenarioTest {
         commitRecords(C, "b=2");
         awaitRecords("a=1", "b=2");
         assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo("offsets=[1]");
+    }
+
+    /** The followers wait to copy the leader's prefix, and the leader must first take several segments of it from them. */
+    @Test
+    void forcedLeaderRepairsItsPrefixFromFollowersOfEarlierBaseEpoch() throws IOException {
+        startCluster(WITHOUT_DELAYS);
+        String[] records = IntStream.range(0, 40)
+                .mapToObj(index -> index + "=" + "1".repeat(2_000))
+                .toArray(String[]::new);
+        commitRecords(A, records);
+        scenario.runForMs(4_000);
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_000);
+        commitRecords(A, "lost=1");
+        scenario.forceElection(2, C, A, B);
+        scenario.getNode(C).getDisk().deleteTree("logs");
+
+        scenario.recoverBrokers(A, B);
+
+        awaitRecords(records);
     }
 
     /** The consumer never receives offset 1, but its log agrees with the forced leader's up to offset 2. */

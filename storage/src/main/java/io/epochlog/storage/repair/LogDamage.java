@@ -22,6 +22,9 @@ final class LogDamage {
     /** Whether a producer snapshot is damaged, or a part of a segment below the log start. */
     boolean prefixDamaged;
 
+    /** The log start up to which a repair has last replaced the prefix. Only the batch that contains it has lower offsets left. */
+    long replacedPrefixOffset = -1;
+
     /** Consecutive repairs in which every replica had lost its producer state. */
     int lostPrefixCount;
 

@@ -69,7 +69,8 @@ final class LogRepair {
     }
 
     void repairNextRange() {
-        if (isCanceled() || prefixCopy != null) {
+        // A leader restores its base epoch in its next task, which would cancel this repair and every later one.
+        if (isCanceled() || prefixCopy != null || admission.hasResetBaseEpoch()) {
             completeRepair(null);
             return;
         }
@@ -146,7 +147,9 @@ final class LogRepair {
     private void trimMarks() {
         OffsetRange firstRange =
                 damage.ranges.findRangeFrom(log.getStoredLog().start().offset());
-        damage.prefixDamaged |= firstRange != null && firstRange.startOffset() < log.getLogStartOffset();
+        damage.prefixDamaged |= firstRange != null
+                && firstRange.startOffset() < log.getLogStartOffset()
+                && damage.replacedPrefixOffset != log.getLogStartOffset();
         damage.ranges.removeRange(Long.MIN_VALUE, log.getStoredLog().start().offset());
         damage.ranges.removeRange(log.getStoredLog().getEndOffset(), Long.MAX_VALUE);
     }

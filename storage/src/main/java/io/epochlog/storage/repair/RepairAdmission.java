@@ -11,6 +11,7 @@ final class RepairAdmission {
     private final StoreJournal journal;
     private final LogState log;
     private CompactionState mergedState;
+    private boolean baseEpochReset;
 
     /** A refused source that has removed tombstones of records that this log may still have. */
     private @Nullable CompactionState purgedSource;
@@ -27,6 +28,11 @@ final class RepairAdmission {
         return state.cleanedOffset() > mergedState.cleanedOffset()
                 || state.purgedOffset() > mergedState.purgedOffset()
                 || state.baseEpoch() != mergedState.baseEpoch();
+    }
+
+    /** Returns whether an admitted copy had another base epoch, so that the log has lost its own. */
+    boolean hasResetBaseEpoch() {
+        return baseEpochReset;
     }
 
     /**
@@ -56,6 +62,7 @@ final class RepairAdmission {
                         .raiseHorizon(source.horizon())
                         .withBaseEpoch(copying || source.baseEpoch() == own.baseEpoch() ? own.baseEpoch() : -1));
         mergedState = log.getCompaction();
+        baseEpochReset |= mergedState.baseEpoch() != own.baseEpoch();
         return true;
     }
 

@@ -262,6 +262,7 @@ public final class RepairScheduler {
         damage.responsiveBrokerIds.addAll(brokerIds);
         LogDamage.RepairWaiter waiter = damage.waiter;
         int previousLostPrefixCount = damage.lostPrefixCount;
+        long logStartOffset = log.getLogStartOffset();
         damage.generation = log.getGeneration();
         new LogRepair(repairContext, log, damage, brokerIds, replacement -> {
                     fetchCount--;
@@ -288,13 +289,14 @@ public final class RepairScheduler {
                         }
                         endRepair(log, damage, false);
                     } else {
-                        applyReplacement(log, damage, replacement);
+                        applyReplacement(log, damage, replacement, logStartOffset);
                     }
                 })
                 .repairNextRange();
     }
 
-    private void applyReplacement(LogState log, LogDamage damage, LogReplacement replacement) {
+    /** {@code logStartOffset} is the log start at the beginning of the repair. */
+    private void applyReplacement(LogState log, LogDamage damage, LogReplacement replacement, long logStartOffset) {
         long generation = log.getGeneration();
         long sizeBytes = replacement.ranges().stream()
                 .flatMap(range -> range.batches().stream())
@@ -316,6 +318,7 @@ public final class RepairScheduler {
                 }
                 if (replacement.prefix() != null) {
                     damage.prefixDamaged = false;
+                    damage.replacedPrefixOffset = logStartOffset;
                     damage.lostPrefixCount = 0;
                     damage.ranges.removeRange(Long.MIN_VALUE, log.getLogStartOffset());
                 }

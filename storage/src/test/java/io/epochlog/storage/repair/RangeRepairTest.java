@@ -11,6 +11,7 @@ import io.epochlog.storage.StoreFixture;
 import io.epochlog.storage.TestBatches;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.AdoptionSettings;
+import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.OffsetRange;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.common.StorageSettings;
@@ -415,6 +416,32 @@ class RangeRepairTest {
                 .isNotNull()
                 .isEqualTo(replicas.getStore(1)
                         .<LogSnapshot>awaitResult(replicas.getStore(1).getLog()::createSnapshot));
+    }
+
+    /** A follower waits for that result before it fetches, and only its fetch can tell it to rebuild the log. */
+    @Test
+    void repairEndsIfTheBatchThatContainsTheLogStartIsBelowAllOtherHorizons() throws IOException {
+        for (StoreFixture fixture : replicas.stores) {
+            TestBatches.appendBatch(fixture.getLog(), TestBatches.Sequence.NONE, 3, 40);
+            fixture.getLog().advanceHighWatermark(BATCH_COUNT + 3);
+            fixture.getLog().advanceLogStart(BATCH_COUNT + 2);
+            fixture.forceCheckpoint();
+        }
+        long horizon = BATCH_COUNT + 6L;
+        for (StoreFixture peer : replicas.stores.subList(1, 3)) {
+            TestBatches.appendBatch(peer.getLog(), TestBatches.Sequence.NONE, 3, 40);
+            peer.getLog().advanceHighWatermark(horizon);
+            peer.getLog().getCompaction().setState(new CompactionState(-1, horizon, horizon, 0, 0, horizon, horizon));
+        }
+        deleteFiles(first, ".segment");
+        replicas.restartStore(0);
+        assertStaysDamaged(BATCH_COUNT + 2);
+        long repairCount = first.getCount("repairs");
+
+        first.awaitCompletion(done -> first.store.awaitVerifiedLog(StoreFixture.PARTITION, false, 1, () -> true, done));
+        first.simulation.runForMs(10_000);
+
+        assertThat(first.getCount("repairs")).isEqualTo(repairCount);
     }
 
     @Test
