@@ -103,6 +103,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The manifest, and a month of data](storage-manifest.md)
 - [The test suite](test-suite.md)
 - [Tiered storage](tiered-storage.md)
+- [Copies of a cluster on one bucket](shared-bucket.md)
 - [Faults in the merged transactions](transaction-review.md)
 - [Transactions](transactions.md)
 - [Undelete](undelete.md)

@@ -15,7 +15,7 @@ a model, `experiments/tiered-storage/tiered_storage_model.py`. [The manual](../d
 The second option made "replace a broker from the local tail" free. It has three costs.
 
 - Epoch histories are pruned by the local start. The answer for a pruned epoch was exact already, since gaps are never pruned, and the heap then does not grow with the years.
-- A retry sees dropped batches as deleted ones: digests of the last five, and otherwise a failure. The design read up to 16 objects' indexes. That is not built.
+- A retry sees dropped batches as deleted ones: digests of the last five. If those decide nothing, the leader searches up to 64 blocks by the batch's timestamp for an exact copy.
 - A local start that neither the pointer nor a deletion explains must not be shown. The leader answers retriable errors until it has looked for commit markers. If none
   explains it and the topic has had a retention limit, it is an expiry that the metadata lacks, and the next commit records it.
 
@@ -87,12 +87,17 @@ By thread, one `upload` run spent 2.4 µs a message on PUT requests, 6.9 µs on 
 The verifier now reads eight blocks per request. Two later `upload` runs took 72.6 and 67.0 µs, with a p99 of 106 and 82 ms. They include other changes of the data path and have no
 alternating baseline, so they do not show what that change gains.
 
-## A restored copy on the live bucket
+## Consumers that starved each other
 
-A recovered cluster has a higher generation, so S9 lets it delete the objects of an original that still runs. The backup page told operators to restore such copies, with only a warning.
+In seed 710001792, 20 consumers of 16 partitions made almost no progress in 30 s without faults. A Fetch takes a block only if its lookup completes at once, which needed the root
+and every page on the path in the cache together. Other lookups evicted them while the block loaded, so the block was cached and never taken. The production cache holds about 700
+full roots, so a large replay could do the same. `BlockLocations` now finds a cached block without the index. A larger cache would only have moved the limit.
 
-| Option | Verdict |
+## Not built
+
+| Part | Reason |
 |---|---|
-| Never delete keys of earlier generations | Not built. Expired and purged records would stay after every recovery, and the original would still adopt the copy's markers |
-| A lease object in the bucket | Not built. Garage ignores conditional PUT, and a stopped original holds no lease |
-| `cluster recover` refuses until the operator confirms | Chosen. It does not cover a copy that includes the controllers, which needs no recovery |
+| A restore of the cluster from the bucket alone | Groups must not read "no offset" before their offsets are imported, so it needs a persistent state of the restore, besides exports of the metadata and of every coordinator |
+| A command that gives up the uploaded records of a leader that lacks them | It takes the loss of the bucket and of every current replica. A pointer without a root would need its own marker, and a rule for a bucket that returns |
+
+[Copies of a cluster on one bucket](shared-bucket.md) have an entry of their own.

@@ -62,6 +62,10 @@ final class ObjectCache<T> {
                         && tryEvictTo(capacityBytes / 2 - key.range().length()));
     }
 
+    boolean containsKey(Key key) {
+        return entries.containsKey(key);
+    }
+
     void markConsumed(Key key) {
         Entry entry = entries.get(key);
         if (entry != null && entry.value.isDone()) {

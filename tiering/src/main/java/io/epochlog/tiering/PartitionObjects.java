@@ -114,6 +114,11 @@ final class PartitionObjects {
                 }));
     }
 
+    /** Returns whether the batches of {@code block} are loaded or loading. */
+    boolean isCached(IndexEntry block) {
+        return context.blocks.containsKey(createKey(block.range()));
+    }
+
     /** Descends from {@code entries} to the one of {@code level} that contains {@code offset}. S12: no other entry stands in for it. */
     CompletableFuture<IndexEntry> findEntry(List<IndexEntry> entries, long offset, int level) {
         IndexEntry entry = IndexEntry.findEntryAt(entries, offset);

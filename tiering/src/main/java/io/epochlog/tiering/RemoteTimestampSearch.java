@@ -83,6 +83,30 @@ final class RemoteTimestampSearch {
                 });
     }
 
+    /** P4: finds a batch that differs from {@code batch} only in its position. Both have one timestamp, which excludes all earlier blocks. */
+    CompletableFuture<Optional<TimestampLookup.Found>> findCopy(List<IndexEntry> entries, ByteBuffer batch) {
+        long timestampMs = BatchHeader.getMaxTimestampMs(batch, 0);
+        return visitBlocks(
+                        entries,
+                        false,
+                        entry ->
+                                result == null && blockCount < MAX_BLOCK_COUNT && entry.maxTimestampMs() >= timestampMs,
+                        (block, batches) -> {
+                            blockCount++;
+                            context.blocks.markConsumed(objects.createKey(block.range()));
+                            result = splitBatches(batches)
+                                    .filter(stored -> BatchHeader.hasSameContent(stored, batch))
+                                    .map(stored -> new TimestampLookup.Found(
+                                            BatchHeader.getBaseOffset(stored, 0),
+                                            timestampMs,
+                                            BatchHeader.getLeaderEpoch(stored, 0)))
+                                    .findFirst()
+                                    .orElse(null);
+                            return Futures.createCompleted();
+                        })
+                .thenApply(_ -> Optional.ofNullable(result));
+    }
+
     private long getLargestMs() {
         return result == null ? Long.MIN_VALUE : result.timestampMs();
     }
@@ -109,14 +133,18 @@ final class RemoteTimestampSearch {
             ByteBuffer batches,
             Function<Stream<TimestampLookup.Found>, Optional<TimestampLookup.Found>> selector) {
         context.blocks.markConsumed(objects.createKey(block.range()));
-        return context.runOnWorker(() -> selector.apply(IntStream.iterate(
-                                0,
-                                position -> position < batches.limit(),
-                                position -> position + BatchHeader.getBatchSize(batches, position))
-                        .mapToObj(position -> batches.slice(position, BatchHeader.getBatchSize(batches, position)))
+        return context.runOnWorker(() -> selector.apply(splitBatches(batches)
                         .flatMap(batch -> listRecords(batch).stream())
                         .filter(record -> record.offset() >= startOffset && record.offset() < endOffset)))
                 .thenAccept(found -> found.ifPresent(record -> result = record));
+    }
+
+    private static Stream<ByteBuffer> splitBatches(ByteBuffer batches) {
+        return IntStream.iterate(
+                        0,
+                        position -> position < batches.limit(),
+                        position -> position + BatchHeader.getBatchSize(batches, position))
+                .mapToObj(position -> batches.slice(position, BatchHeader.getBatchSize(batches, position)));
     }
 
     private static List<TimestampLookup.Found> listRecords(ByteBuffer batch) {

@@ -8,7 +8,11 @@ import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.storage.common.Search;
 import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
 import io.epochlog.tiering.format.IndexEntry;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,6 +26,7 @@ final class TieredLog implements RemoteLog {
     private final TieringContext context;
     private final PartitionLeader leader;
     private final PartitionObjects objects;
+    private final BlockLocations locations;
     private RemotePointer pointer = RemotePointer.NONE;
     private long pointerImageIndex = -1;
     private boolean deletionStable;
@@ -31,6 +36,7 @@ final class TieredLog implements RemoteLog {
         this.context = context;
         this.leader = leader;
         this.objects = objects;
+        locations = new BlockLocations(objects);
         // A local start above the deleted offset does not show that this replica has applied, and so awaited, the
         // deletion (R16).
         deletionStable = leader.getDeletedOffset() == 0 || getPointer().isEmpty();
@@ -102,6 +108,31 @@ final class TieredLog implements RemoteLog {
         }
     }
 
+    /** Only the local log knows whether the transaction of a stored batch is still open. */
+    @Override
+    public void extendMatch(ByteBuffer batch, BatchMatch localMatch, Consumer<BatchMatch> callback) {
+        long startOffset = leader.getDeletedOffset();
+        long localStartOffset = leader.getLog().getLogStartOffset();
+        if (!(localMatch instanceof BatchMatch.Conflict(boolean sequenceReused))
+                || sequenceReused
+                || TransactionBatches.isTransactional(batch, 0)
+                || localStartOffset <= startOffset) {
+            callback.accept(localMatch);
+            return;
+        }
+        BatchMatch unreadable = new BatchMatch.Unreadable();
+        CompletableFuture<BatchMatch> match = objects.loadRoot(getPointer())
+                .thenCompose(root -> new RemoteTimestampSearch(context, objects, startOffset, localStartOffset)
+                        .findCopy(root.entries(), batch))
+                .thenApply(copy -> copy.<BatchMatch>map(found -> new BatchMatch.Stored(
+                                found.offset(), found.offset() + BatchHeader.getOffsetCount(batch, 0)))
+                        .orElse(localMatch));
+        context.handleResult(
+                match.applyToEither(context.awaitDelay(LOOKUP_TIMEOUT_MS).thenApply(_ -> unreadable), result -> result),
+                "search partition=" + leader.getPartitionId() + " for the original of a retry",
+                result -> context.loop.execute(() -> callback.accept(result == null ? unreadable : result)));
+    }
+
     @Override
     public long findRetentionOffset(long maxStampMs, long retentionBytes) {
         if (retentionSearchRunning
@@ -146,8 +177,7 @@ final class TieredLog implements RemoteLog {
     }
 
     private CompletableFuture<IndexEntry> findBlock(long offset) {
-        return objects.loadRoot(getPointer())
-                .thenCompose(root -> objects.findEntry(root.entries(), offset, IndexEntry.BLOCK_LEVEL));
+        return locations.findBlock(getPointer(), offset);
     }
 
     private void handleRead(IndexEntry block, boolean reachedEnd) {

@@ -1,5 +1,8 @@
 package io.epochlog.replication.append;
 
+import io.epochlog.replication.api.AppendCallback;
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.SequenceCheck;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ComparisonQueue {
     private final PartitionLog log;
+    private final PartitionLeader leader;
     private final RetryMemory memory;
     private final Consumer<List<WaitingBatch>> onCompletion;
 
@@ -27,8 +31,9 @@ public final class ComparisonQueue {
     private final Map<Long, List<WaitingBatch>> batchesByProducerId = new LinkedHashMap<>();
 
     /** {@code onCompletion} gets a producer's batches back, in their order. */
-    public ComparisonQueue(PartitionLog log, RetryMemory memory, Consumer<List<WaitingBatch>> onCompletion) {
-        this.log = log;
+    public ComparisonQueue(PartitionLeader leader, RetryMemory memory, Consumer<List<WaitingBatch>> onCompletion) {
+        this.leader = leader;
+        log = leader.getLog();
         this.memory = memory;
         this.onCompletion = onCompletion;
     }
@@ -68,16 +73,15 @@ public final class ComparisonQueue {
         long producerId = batch.getProducerId();
         List<WaitingBatch> batches = new ArrayList<>(List.of(batch));
         batchesByProducerId.put(producerId, batches);
-        log.matchBatch(
-                copy, batch.callback().getRetryBehavior(), batch.callback().getGapEvidence(), match -> {
-                    memory.releaseComparison(copy.limit());
-                    batchesByProducerId.remove(producerId);
-                    // After a timeout, the result serves the client's next retry.
-                    if (!batches.isEmpty() && batches.getFirst().bytes().equals(copy)) {
-                        batches.set(0, batches.getFirst().withMatch(match));
-                    }
-                    onCompletion.accept(batches);
-                });
+        matchBatch(copy, batch.callback(), match -> {
+            memory.releaseComparison(copy.limit());
+            batchesByProducerId.remove(producerId);
+            // After a timeout, the result serves the client's next retry.
+            if (!batches.isEmpty() && batches.getFirst().bytes().equals(copy)) {
+                batches.set(0, batches.getFirst().withMatch(match));
+            }
+            onCompletion.accept(batches);
+        });
         return null;
     }
 
@@ -94,6 +98,17 @@ public final class ComparisonQueue {
             }
         }
         return removed;
+    }
+
+    private void matchBatch(ByteBuffer batch, AppendCallback sender, Consumer<BatchMatch> callback) {
+        log.matchBatch(batch, sender.getRetryBehavior(), sender.getGapEvidence(), match -> {
+            RemoteLog remoteLog = leader.getRemoteLog();
+            if (remoteLog == null || leader.hasEnded()) {
+                callback.accept(match);
+            } else {
+                remoteLog.extendMatch(batch, match, callback);
+            }
+        });
     }
 
     /** After a reuse of sequences, the open transaction can hold a later copy than the one at {@code offset}. */

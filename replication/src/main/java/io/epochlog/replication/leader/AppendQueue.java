@@ -46,7 +46,7 @@ final class AppendQueue {
         context = leaderSet.getContext();
         acknowledgements = new AcknowledgementQueue(leaderSet.getAcknowledgementPool());
         policy = new SequencePolicy(leader, leaderSet.getRetryMemory(), context.clock());
-        comparisons = new ComparisonQueue(leader.getLog(), leaderSet.getRetryMemory(), batches -> {
+        comparisons = new ComparisonQueue(leader, leaderSet.getRetryMemory(), batches -> {
             batches.reversed().forEach(waitingBatches::addFirst);
             processWaiting();
         });

@@ -190,7 +190,7 @@ public final class Catalog {
                 "object.store.upload.delay.ms",
                 "uploadDelayMs",
                 createMillis(0),
-                "How long a record waits for that size. Each upload takes four PUT requests.");
+                "How long a record waits for that size. Each upload takes up to six PUT and six LIST requests.");
         tiering.expose(
                 "object.store.cache.bytes",
                 "cacheBytes",

@@ -114,6 +114,10 @@ final class KafkaTestClient extends TestClient {
 
     String fetchRecords(long offset, int lastFetchedEpoch, int currentLeaderEpoch) {
         sendFetch(offset, lastFetchedEpoch, currentLeaderEpoch);
+        return receiveFetchResult();
+    }
+
+    String receiveFetchResult() {
         return receiveResult(FetchResponseData.class, response -> {
             var partition = response.responses().getFirst().partitions().getFirst();
             var divergence = partition.divergingEpoch();
@@ -137,7 +141,7 @@ final class KafkaTestClient extends TestClient {
         });
     }
 
-    private void sendFetch(long offset, int lastFetchedEpoch, int currentLeaderEpoch) {
+    void sendFetch(long offset, int lastFetchedEpoch, int currentLeaderEpoch) {
         var position = new FetchRequestData.FetchPartition()
                 .setFetchOffset(offset)
                 .setCurrentLeaderEpoch(currentLeaderEpoch)

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bucket that is stopped or loses objects, and elections and recoveries that lose what it holds. */
 final class TieredStorageFaultTest {
@@ -215,6 +216,20 @@ final class TieredStorageFaultTest {
                 () -> scenario.cluster.isHealthy() && tiered.getPointer().endOffset() == 500);
 
         tiered.assertRecordsAreReadable(0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void forcedLeaderContinuesWithoutUploadedRecordsThatAreLost() {
+        TieredScenario tiered = new TieredScenario(UPLOADS);
+        ClusterScenario scenario = tiered.scenario;
+        scenario.partitionNode(C, List.of(A, B));
+        tiered.produceBatches(10);
+        tiered.awaitCompleteBucket();
+        scenario.checker.getBucketChecker().setSuspended(true);
+        tiered.bucket.getObjects().clear();
+
+        scenario.forceElection(2, C, A, B);
     }
 
     @Test

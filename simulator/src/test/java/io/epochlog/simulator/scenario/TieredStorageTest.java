@@ -15,8 +15,10 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads, drops and reads of a healthy cluster. */
 final class TieredStorageTest {
@@ -103,6 +105,58 @@ final class TieredStorageTest {
         assertThat(tiered.connectLeader().produceBatch(0, TieredScenario.createBatch(960, sequence -> sequence)))
                 .isEqualTo("offset=960");
         assertThat(tiered.scenario.getLog(A).getLogEndOffset()).isEqualTo(1_000);
+    }
+
+    @Test
+    void retryThatIsOlderThanTheDigestsIsFoundInTheBucket() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        tiered.produceBatches(100);
+        tiered.awaitDrops(A, B, C);
+        tiered.scenario.getNode(A).kill();
+        tiered.scenario.recoverBrokers(A);
+        tiered.scenario.runForMs(3_000);
+
+        tiered.bucket.setStopped(true);
+        assertThat(tiered.connectLeader().produceBatch(0, TieredScenario.createBatch(100, sequence -> sequence)))
+                .isEqualTo("NOT_ENOUGH_REPLICAS");
+        tiered.bucket.setStopped(false);
+        tiered.scenario.runForMs(1_000);
+        assertThat(tiered.connectLeader().produceBatch(0, TieredScenario.createBatch(100, sequence -> sequence)))
+                .isEqualTo("offset=100");
+        assertThat(tiered.connectLeader().produceBatch(0, TieredScenario.createBatch(105, sequence -> sequence)))
+                .isEqualTo("INVALID_RECORD");
+        assertThat(tiered.scenario.getLog(A).getLogEndOffset()).isEqualTo(1_000);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void retryWithNewTimestampsThatIsOlderThanTheDigestsGetsItsOriginalOffset() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        tiered.produceBatches(100);
+        tiered.awaitDrops(A, B, C);
+        tiered.scenario.runForMs(3_000);
+
+        assertThat(tiered.connectLeader()
+                        .produceBatch(0, TieredScenario.createBatch(100, sequence -> sequence + 5_000)))
+                .isEqualTo("offset=100");
+    }
+
+    @Test
+    void consumersWhoseIndexPagesExceedTheCacheAllGetRecords() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        tiered.produceBatches(600);
+        tiered.awaitDrops(A);
+        List<KafkaTestClient> clients =
+                Stream.generate(tiered::connectLeader).limit(30).toList();
+
+        List<String> results = List.of();
+        for (int round = 0; round < 10; round++) {
+            for (int index = 0; index < clients.size(); index++) {
+                clients.get(index).sendFetch(200L * index, -1, -1);
+            }
+            results = clients.stream().map(KafkaTestClient::receiveFetchResult).toList();
+        }
+        assertThat(results).allMatch(result -> result.matches("offsets=\\[\\d.*"));
     }
 
     @Test
