@@ -38,6 +38,45 @@ The simulator detects five mutations of these rules.
 - Purging one topic every 2 s, doubling, would purge up to seven before the first freed space, because the checkpoint followed 5 s later. A store that is low on space now checkpoints
   at once after deleting a log. Records still wait for that checkpoint, so their rounds are 8 s apart.
 
+## Lagging brokers and recoveries
+
+A review found three bugs by reading, and each then reproduced in a test. `UnstableChangeModel` was written after their fixes. Its design passes 300,000 schedules.
+
+| Variant | Violations | Seeds of 100 that detect the mutation | Rule |
+|---|---|---|---|
+| An undeletion of records keeps the epoch | 1,332 | 15 | It ends the epoch, since only that makes a follower refuse to confirm a lagging leader |
+| Its reply awaits no fence | 3,377 | A scenario | `WriteFencing`, as for a deletion. The majority that makes a change stable need not contain an ISR member |
+| The reply precedes stability | 75,489 | 21, purges included | `BarrierTracker` |
+| Writes precede stability | 5,686 | 6 | `LeaderResolver` |
+| Offsets move to an unstable alias | 8,508 | 4 | The coordinator treats the topic as hidden until then |
+| Offsets are dropped at an unstable purge | 5,553 | 7 | They are saved by topic ID until then, also with `undelete.retention.ms=0` |
+| OffsetFetch reports no offset meanwhile | 54,571 | No mutation | It is refused, since Metadata already shows the topic |
+| OffsetFetch trusts metadata that no controller confirmed | 52,708 | 14 | It is refused if the group has hidden offsets, whatever name it asks for |
+
+| Rejected option | Reason |
+|---|---|
+| Each `OFFSET_OUT_OF_RANGE` and earliest offset asks the controller | Consumers could not start while the controllers are down |
+| Refuse an undeletion of records while an ISR is unreachable, like a deletion | Its timer would keep running. The change applies, and only the reply waits |
+| The offsets log maps aliases to topic IDs | A further table, and it fixes neither purges nor successors |
+| The group thread sees only stable images | The fence of a deletion counts on the image that a coordinator has applied |
+| A new operator request for each check of hidden topics | Each command would need code of its own, as decommissioning had. With `NAME#ID`, the existing ones apply |
+
+**Wrong guesses.**
+
+- The alias seemed to be the only irreversible step. Coordinators also dropped offsets at an unstable purge, and replaced a deletion marker by offsets in an unstable successor.
+- The first simulated recoveries seldom undid anything: blocked links delivered the change from the dead controllers once they were unblocked. The offsets mutation went from 0 to 4 seeds when those connections were reset.
+
+**Further findings of that review.**
+
+| Case | Consequence | Fix |
+|---|---|---|
+| Records became due while their topic was hidden | They were purged within a second of its undeletion | An undeletion counts as a lowered limit |
+| A forced election removed hidden records | `quarantine restore` skipped them as deleted after their undeletion | The undeletion lowers the gap's `deletedOffset` |
+| Records were purged between the listing and the request | The command reported them as restored | The controller refuses, and the command checks the result |
+| DeleteGroups or OffsetDelete met an open transaction | `group undelete` restored the offset before it | Its offset stays pending, marked as deleted |
+| OffsetDelete named a successor | It dropped the hidden topic's pending offset | A removal spares those |
+| A deleted group had only a marker for a successor | `group undelete` left it to `auto.offset.reset` | The implied offsets are saved |
+
 ## Trade-offs
 
 - **At the limits of topics and partitions,** a creation is refused instead of purging hidden topics: a script in a loop would otherwise end the protection.
