@@ -68,7 +68,7 @@ class DevCommandTest {
     private void waitForDeletion() {
         assertThat(Polling.waitUntil(
                         StockClients.TIMEOUT,
-                        () -> Stream.of(directory.toFile().list()).noneMatch(name -> name.startsWith("epochlog-dev-"))))
+                        () -> Stream.of(directory.toFile().list()).noneMatch(name -> name.startsWith("epochlog-"))))
                 .isTrue();
     }
 

@@ -48,6 +48,8 @@ public final class NativeLibraryDirectory implements AutoCloseable {
 
     @Override
     public void close() {
+        // For a further node of this process, a library would create the directory again.
+        DIRECTORY_PROPERTIES.forEach(key -> System.getProperties().remove(key, directory.toString()));
         if (!Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
             return;
         }
