@@ -10,7 +10,7 @@ import io.epochlog.simulator.check.HiddenTopicChecker;
 import io.epochlog.simulator.client.SimulatedClient;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedCluster;
-import io.epochlog.testkit.SimulatedDisk;
+import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,18 +61,16 @@ final class UndeleteFault {
     }
 
     private void checkCluster() {
-        for (SimulatedDisk disk : listBrokerDisks()) {
-            if (disk.getTotalBytes() < NodeSettings.DISK_CAPACITY_BYTES) {
-                checker.recordLimitedSpace();
+        // This runs after every step, so it allocates no list of disks.
+        for (int brokerId : cluster.getBrokerIds()) {
+            SimulatedNode node = simulation.getNode(brokerId);
+            for (int shardIndex = 0; shardIndex < node.getShardCount(); shardIndex++) {
+                if (node.getDisk(shardIndex).getTotalBytes() < NodeSettings.DISK_CAPACITY_BYTES) {
+                    checker.recordLimitedSpace();
+                }
             }
         }
         checker.checkImage(cluster.getImage());
-    }
-
-    private List<SimulatedDisk> listBrokerDisks() {
-        return cluster.getBrokerIds().stream()
-                .flatMap(brokerId -> simulation.getNode(brokerId).listDisks().stream())
-                .toList();
     }
 
     private void runOperation() {

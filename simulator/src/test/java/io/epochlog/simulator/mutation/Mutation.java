@@ -232,7 +232,7 @@ enum Mutation {
             "stable offset",
             Patch.overrideResult("groups.transaction.PendingOffsets#isConnectionOutdated -> isOutdated", false)),
     PENDING_OFFSET_COUNTS_AS_STABLE(
-            "stable offset", Patch.overrideResult("groups.transaction.PendingOffsets#isPending -> containsKey", false)),
+            "stable offset", Patch.overrideResult("groups.transaction.PendingOffsets#isPending -> anyMatch", false)),
     ABORTED_OFFSET_TAKES_EFFECT(
             "stable offset",
             Patch.replaceCall(
@@ -276,9 +276,6 @@ enum Mutation {
             Patch.redirectCall("tiering.ObjectWriter#formatName -> formatName", "formatNameWithoutAttempt")),
     S4_COMMIT_WITHOUT_VERIFICATION(
             "damaged object", Patch.redirectCall("tiering.Uploader#verifyAndCommit -> verifyObjects", "skipCall")),
-    S5_COMMIT_IGNORES_EPOCH_AND_PARENT(
-            Patch.overrideResult("controller.admin.RemoteOperations#commitPointer -> isCurrent", true)),
-
     S7_DROP_WITHOUT_DURABLE_POINTER(
             "deleted the records below",
             Patch.redirectCall("tiering.LogMaintenance#makeLatestDurable -> makeDurable", "skipDurability")),

@@ -3,17 +3,19 @@ package io.epochlog.simulator.mutation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.simulator.SeedRun;
+import io.epochlog.simulator.mutation.DetectionSearch.Detection;
 import io.epochlog.testkit.mutation.MutantLoader;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,29 +33,30 @@ final class MutationTest {
             MutantCode.class,
             Arrays.stream(Mutation.values()).collect(Collectors.toMap(Enum::name, mutation -> mutation.patches)));
 
+    private static Map<Mutation, List<Detection>> detectionsByMutation = Map.of();
+    private static Map<Integer, Optional<String>> unmutatedFailuresBySeed = Map.of();
+
+    @BeforeAll
+    static void findDetections() throws InterruptedException, ExecutionException {
+        detectionsByMutation = new DetectionSearch(
+                        MUTANTS, streamMutations().toList(), getSeedBudget(), MEASURED_SEED_COUNT > 0)
+                .findDetections();
+        unmutatedFailuresBySeed = detectionsByMutation.values().stream()
+                .flatMap(detections -> findFirstViolation(detections).stream())
+                .map(Detection::seed)
+                .distinct()
+                .toList()
+                .parallelStream()
+                .collect(Collectors.toMap(
+                        seed -> seed,
+                        seed -> Optional.ofNullable(SeedRun.runSeed(seed).failure())));
+    }
+
     @ParameterizedTest
     @MethodSource("streamMutations")
-    void promiseCheckerDetectsMutation(Mutation mutation) throws ReflectiveOperationException {
-        MUTANTS.enableMutation(mutation.name());
-        int seedBudget = MEASURED_SEED_COUNT > 0 ? MEASURED_SEED_COUNT : SEED_BUDGET;
-        int chunkSize =
-                MEASURED_SEED_COUNT > 0 ? seedBudget : Runtime.getRuntime().availableProcessors();
-        List<Detection> detections = new ArrayList<>();
-        Iterator<List<Integer>> chunks = mutation.streamSeeds()
-                .limit(seedBudget)
-                .boxed()
-                .gather(Gatherers.windowFixed(chunkSize))
-                .iterator();
-        while (detections.stream().noneMatch(Detection::isPromiseViolation) && chunks.hasNext()) {
-            detections.addAll(chunks.next().parallelStream()
-                    .map(MutationTest::findDetection)
-                    .flatMap(Optional::stream)
-                    .filter(detection -> detection.message().contains(mutation.expectedText))
-                    .toList());
-        }
-
-        Optional<Detection> first =
-                detections.stream().filter(Detection::isPromiseViolation).findFirst();
+    void promiseCheckerDetectsMutation(Mutation mutation) {
+        List<Detection> detections = Objects.requireNonNull(detectionsByMutation.get(mutation));
+        Optional<Detection> first = findFirstViolation(detections);
         System.out.printf(
                 "%s: failuresByCheck=%s first=%s%n",
                 mutation,
@@ -61,11 +64,11 @@ final class MutationTest {
                         .collect(Collectors.groupingBy(Detection::check, TreeMap::new, Collectors.counting())),
                 first.orElse(null));
         assertThat(first)
-                .as("a violation of P1 to P5, or of progress, within seedBudget=%d", seedBudget)
+                .as("a violation of P1 to P5, or of progress, within seedBudget=%d", getSeedBudget())
                 .isPresent();
-        assertThat(SeedRun.runSeed(first.orElseThrow().seed()).failure())
+        assertThat(unmutatedFailuresBySeed.get(first.orElseThrow().seed()))
                 .as("failure of the same seed without the mutation")
-                .isNull();
+                .isEmpty();
     }
 
     static Stream<Mutation> streamMutations() {
@@ -73,32 +76,11 @@ final class MutationTest {
                 .filter(mutation -> mutation.name().matches(System.getProperty("mutation.names", ".*")));
     }
 
-    /** Runs {@code seed} on the mutant, and returns its failure, or null. */
-    private static @Nullable String findFailure(long seed) {
-        try {
-            Object result = MUTANTS.loadClass(SeedRun.class.getName())
-                    .getMethod("runSeed", long.class)
-                    .invoke(null, seed);
-            return (String) result.getClass().getMethod("failure").invoke(result);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the mutant cannot run seed=" + seed, e);
-        }
+    private static Optional<Detection> findFirstViolation(List<Detection> detections) {
+        return detections.stream().filter(Detection::isPromiseViolation).min(Comparator.comparingInt(Detection::seed));
     }
 
-    private static Optional<Detection> findDetection(int seed) {
-        return Optional.ofNullable(findFailure(seed)).map(failure -> {
-            String message = failure.lines().findFirst().orElseThrow();
-            String check = message.split("[ :]", -1)[0];
-            return new Detection(
-                    seed,
-                    check.matches("P\\d|progress|deletion|quarantine|transaction|compaction") ? check : "invariant",
-                    message);
-        });
-    }
-
-    private record Detection(int seed, String check, String message) {
-        boolean isPromiseViolation() {
-            return !check.equals("invariant");
-        }
+    private static int getSeedBudget() {
+        return MEASURED_SEED_COUNT > 0 ? MEASURED_SEED_COUNT : SEED_BUDGET;
     }
 }

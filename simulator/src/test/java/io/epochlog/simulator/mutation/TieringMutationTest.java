@@ -18,6 +18,8 @@ final class TieringMutationTest {
     private static final MutantLoader MUTANTS = new MutantLoader(
             MutantCode.class,
             Map.of(
+                    "S5_COMMIT_IGNORES_EPOCH_AND_PARENT",
+                    List.of(Patch.overrideResult("controller.admin.RemoteOperations#commitPointer -> isCurrent", true)),
                     "S6_FIRST_LEADER_IGNORES_MARKERS",
                     List.of(
                             NO_ADOPTION_BEFORE_START,
@@ -52,6 +54,8 @@ final class TieringMutationTest {
 
     @ParameterizedTest
     @CsvSource({
+        "S5_COMMIT_IGNORES_EPOCH_AND_PARENT, TieredStorageFaultTest, delayedCommitDoesNotReplacePointer, true",
+        "S5_COMMIT_IGNORES_EPOCH_AND_PARENT, TieredStorageFaultTest, delayedCommitDoesNotReplacePointer, false",
         "S6_FIRST_LEADER_IGNORES_MARKERS, TieredStorageFaultTest, pointerThatRecoveryLostIsRestoredFromItsMarker, true",
         "S6_LEADER_IGNORES_MARKERS, TieredStorageFaultTest, pointerThatRecoveryLostIsRestoredFromItsMarker, false",
         "S17_REMOVED_MARKER_IS_ABORTED, TieredStorageFaultTest, transactionWhoseMarkerWasRemovedKeepsItsUploadedOutcome, true",

@@ -3,11 +3,14 @@ package io.epochlog.simulator.scenario;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
 import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
@@ -23,6 +26,33 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bucket that is stopped or loses objects, and elections and recoveries that lose what it holds. */
 final class TieredStorageFaultTest {
+    /** The commit has either a deposed leader's epoch, or a parent that was replaced. Its pointer lacks dropped records. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedCommitDoesNotReplacePointer(boolean deposed) {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        ClusterScenario scenario = tiered.scenario;
+        tiered.produceBatches(20);
+        tiered.awaitDrops(A, B, C);
+        RemotePointer earlierPointer = tiered.getPointer();
+        int earlierEpoch = scenario.getState().epoch();
+        scenario.getNode(A).kill();
+        scenario.awaitLeader(2, B);
+        tiered.produceBatches(20);
+        tiered.awaitDrops(B, C);
+
+        ControllerReply reply = scenario.callController(
+                B,
+                new ControllerRequest.CommitRemotePointer(
+                        PARTITION_ID,
+                        deposed ? earlierEpoch : scenario.getState().epoch(),
+                        (deposed ? tiered.getPointer() : earlierPointer).attemptId(),
+                        earlierPointer));
+
+        tiered.assertRecordsAreReadable(0);
+        assertThat(reply).asString().contains("STALE_EPOCH");
+    }
+
     @Test
     void stoppedBucketDelaysOnlyUploadsAndRemoteReads() {
         TieredScenario tiered = new TieredScenario(DROPS);

@@ -22,8 +22,17 @@ public final class MutantLoader extends ClassLoader {
     }
 
     public void enableMutation(String mutationName) throws ReflectiveOperationException {
+        callSwitch("enableMutation", mutationName);
+    }
+
+    /** Lets threads run different mutations at once. */
+    public void enableThreadMutation(String mutationName) throws ReflectiveOperationException {
+        callSwitch("enableThreadMutation", mutationName);
+    }
+
+    private void callSwitch(String methodName, String mutationName) throws ReflectiveOperationException {
         loadClass(MutationSwitch.class.getName())
-                .getMethod("enableMutation", String.class)
+                .getMethod(methodName, String.class)
                 .invoke(null, mutationName);
     }
 

@@ -1,7 +1,10 @@
 package io.epochlog.testkit.mutation;
 
+import java.util.Objects;
+
 /** Selects the mutation that the patched classes of one {@link MutantLoader} execute. */
 public final class MutationSwitch {
+    private static final ThreadLocal<String> THREAD_MUTATION_NAME = new ThreadLocal<>();
     private static volatile String enabledMutationName = "";
 
     private MutationSwitch() {}
@@ -10,7 +13,13 @@ public final class MutationSwitch {
         enabledMutationName = mutationName;
     }
 
+    /** Overrides {@link #enableMutation} on the current thread. */
+    public static void enableThreadMutation(String mutationName) {
+        THREAD_MUTATION_NAME.set(mutationName);
+    }
+
     public static boolean isEnabled(String mutationName) {
-        return enabledMutationName.equals(mutationName);
+        return Objects.requireNonNullElse(THREAD_MUTATION_NAME.get(), enabledMutationName)
+                .equals(mutationName);
     }
 }
