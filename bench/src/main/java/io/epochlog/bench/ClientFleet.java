@@ -81,8 +81,16 @@ final class ClientFleet implements AutoCloseable {
         };
     }
 
+    /**
+     * Shards without an exchange end at different times. If their consumers left, the last shard's would get all partitions, and
+     * more connections than its limit of open files allows.
+     */
     @Override
     public void close() {
+        Shard shard = options.shard();
+        if (shard != null && shard.exchange() == null) {
+            consumers.forEach(ConsumerTask::retainMembership);
+        }
         Stream.of(lightPool, stockPool).distinct().forEach(ClientPool::close);
     }
 

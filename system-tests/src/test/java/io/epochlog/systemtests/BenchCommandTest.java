@@ -3,6 +3,7 @@ package io.epochlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochlog.bench.client.RunNames;
 import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.Polling;
 import io.epochlog.systemtests.fixture.ClusterFixture;
@@ -96,7 +97,7 @@ class BenchCommandTest {
     }
 
     @Test
-    void shardsMergeIntoOneVerifiedRun(@TempDir Path directory) {
+    void shardsMergeIntoOneVerifiedRun(@TempDir Path directory) throws Exception {
         String startTime = Long.toString(Instant.now().getEpochSecond() + SHARD_START_DELAY_SECONDS);
         String firstFile = directory.resolve("0.result").toString();
         String secondFile = directory.resolve("1.result").toString();
@@ -104,6 +105,15 @@ class BenchCommandTest {
                 TestProcess second = startShard("1/2", startTime, secondFile)) {
             first.waitForExit().assertSuccess();
             second.waitForExit().assertSuccess();
+        }
+        // A member that left would pass its partitions to a shard that is still draining.
+        try (Admin admin = CLUSTER.getCluster().createAdmin()) {
+            RunNames names = new RunNames(Long.toString(1000 * Long.parseLong(startTime), Character.MAX_RADIX));
+            assertThat(admin.describeConsumerGroups(List.of(names.getGroupName(0), names.getGroupName(1)))
+                            .all()
+                            .get()
+                            .values())
+                    .allSatisfy(group -> assertThat(group.members()).hasSize(3));
         }
         JsonNode report = CLUSTER.runCommand("bench", "merge", firstFile, secondFile, "--json")
                 .assertSuccess()

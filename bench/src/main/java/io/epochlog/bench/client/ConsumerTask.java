@@ -17,6 +17,7 @@ public final class ConsumerTask {
     private final int groupIndex;
     private final int consumerIndex;
     private final Map<Integer, Verifier.AssignmentCheck> checksByPartitionIndex = new ConcurrentHashMap<>();
+    private volatile boolean shouldLeaveGroup = true;
 
     public ConsumerTask(RunContext context, int groupIndex, int consumerIndex) {
         this.context = context;
@@ -30,6 +31,15 @@ public final class ConsumerTask {
 
     public int getConsumerIndex() {
         return consumerIndex;
+    }
+
+    /** Makes the consumer close without leaving its group. Thread-safe. */
+    public void retainMembership() {
+        shouldLeaveGroup = false;
+    }
+
+    public boolean shouldLeaveGroup() {
+        return shouldLeaveGroup;
     }
 
     /** Thread-safe. */

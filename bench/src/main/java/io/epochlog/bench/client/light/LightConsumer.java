@@ -116,7 +116,7 @@ final class LightConsumer implements LightClient {
     public CompletableFuture<Boolean> stop() {
         network.stop();
         partitions.values().forEach(partition -> partition.isRevoked = true);
-        return membership.leaveGroup();
+        return task.shouldLeaveGroup() ? membership.leaveGroup() : CompletableFuture.completedFuture(true);
     }
 
     private void reconcileAssignment(BrokerConnection coordinator) {

@@ -50,7 +50,11 @@ final class StockConsumer implements Runnable {
             try {
                 pollUntilStopped(consumer);
             } finally {
-                consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
+                consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT)
+                        .withGroupMembershipOperation(
+                                task.shouldLeaveGroup()
+                                        ? CloseOptions.GroupMembershipOperation.DEFAULT
+                                        : CloseOptions.GroupMembershipOperation.REMAIN_IN_GROUP));
             }
         } catch (RuntimeException | OutOfMemoryError e) {
             if (!isStopping) {
