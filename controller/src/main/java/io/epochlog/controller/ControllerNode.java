@@ -363,9 +363,7 @@ public final class ControllerNode {
 
         @Override
         public void handleActivation() {
-            if (controlService.wasRecentlyQueried()) {
-                reachability.startBackoff();
-            }
+            reachability.handleActivation(controlService.wasRecentlyQueried());
             activeController =
                     new ActiveController(runtime, controllerMetrics, settings, log, () -> state, reports, exits);
             nextWarningMs = runtime.loop().getMonotonicMs() + WARNING_INTERVAL_MS;

@@ -33,6 +33,7 @@ final class ElectionPolicy {
     private final EventLoop loop;
     private final int intervalMs;
     private final Metrics.Counter electionCounter;
+    private final PauseTracker pauses;
     private final Set<Integer> syncingPeerIds = new TreeSet<>();
     private int failedElectionCount;
     private long yieldDeadlineMs;
@@ -46,6 +47,7 @@ final class ElectionPolicy {
         this.executor = executor;
         loop = context.runtime().loop();
         intervalMs = context.config().settings().heartbeatIntervalMs();
+        pauses = new PauseTracker(context.config().settings());
         electionCounter =
                 context.runtime().metrics().createCounter("raft_elections_total", "Candidacies of this voter");
     }
@@ -58,7 +60,10 @@ final class ElectionPolicy {
             syncingPeerIds.remove(peerId);
         }
         if (status.joined()) {
+            pauses.recordStatus(peerId, loop.getMonotonicMs());
             raiseTerm(status.term());
+        } else {
+            pauses.removePeer(peerId);
         }
         boolean sameTerm = status.joined() && status.term() == state.term();
         if (state.role() == RaftRole.LEADER) {
@@ -119,6 +124,10 @@ final class ElectionPolicy {
     void handleTick() {
         if (state.leader() != null) {
             failedElectionCount = 0;
+        }
+        if (state.role() == RaftRole.FOLLOWER
+                && pauses.isSilenceTolerated(VoterId.toNodeId(state.leader()), loop.getMonotonicMs())) {
+            node.leaderHeartbeatReceived();
         }
     }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Availability with the default timeouts, in virtual time. */
 class FailoverTest {
@@ -86,6 +88,52 @@ class FailoverTest {
     }
 
     @Test
+    void replacesOnlyTheFirstOfSeveralLeadersThatPauseBriefly() {
+        for (int seed = 0; seed < 20; seed++) {
+            TestQuorum quorum = TestQuorum.startThreeVoters(seed);
+            int activationCount = quorum.getHistory().getActivationCount();
+            for (int pauseMs : List.of(900, 1_300, 700, 1_200, 500)) {
+                quorum.getSimulation().runForMs(2_000);
+                quorum.getNode(quorum.awaitLeaderId()).stallLoops("", pauseMs);
+            }
+            quorum.getSimulation().runForMs(2_000);
+            quorum.commitEntries(1, 0);
+            assertThat(quorum.getHistory().getActivationCount()).isEqualTo(activationCount + 1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500, 1000, 2200", "1500, 31000, 600", "3000, 1000, 600"})
+    void extendsTimeoutOnlyAfterRecentBriefPause(long pauseMs, long delayMs, long maxOutageMs) {
+        assertThat(measureMaxOutageMs("power loss after a pause", (quorum, leaderId) -> {
+                    pauseFollower(quorum, leaderId, pauseMs, delayMs);
+                    quorum.getNode(leaderId).losePower();
+                }))
+                .isLessThan(maxOutageMs);
+    }
+
+    @Test
+    void replacesKilledLeaderWithoutTimeoutAfterPause() {
+        assertThat(measureMaxOutageMs("kill after a pause", (quorum, leaderId) -> {
+                    pauseFollower(quorum, leaderId, 1_500, 1_000);
+                    quorum.getNode(leaderId).kill();
+                }))
+                .isLessThan(100);
+    }
+
+    /** R10: until it steps down, a deposed controller confirms brokers. */
+    @Test
+    void isolatedLeaderStepsDownWithoutExtensionAfterPause() {
+        TestQuorum quorum = TestQuorum.startThreeVoters(1);
+        int leaderId = quorum.awaitLeaderId();
+        pauseFollower(quorum, leaderId, 1_500, 1_000);
+        quorum.getOtherIds(leaderId)
+                .forEach(id -> quorum.getSimulation().getNetwork().partition(leaderId, id));
+        quorum.getSimulation().runForMs(600);
+        assertThat(quorum.getVoter(leaderId).isActive()).isFalse();
+    }
+
+    @Test
     void electsLeaderWhenSyncsTakeUpToTwoSeconds() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             TestQuorum quorum = TestQuorum.startThreeVoters(seed);
@@ -96,6 +144,12 @@ class FailoverTest {
             quorum.commitEntries(5, 0);
             assertThat(quorum.getHistory().getActivationCount()).isEqualTo(activationCount);
         }
+    }
+
+    private static void pauseFollower(TestQuorum quorum, int leaderId, long pauseMs, long delayMs) {
+        quorum.getNode(quorum.getOtherIds(leaderId).getFirst()).stallLoops("", pauseMs);
+        quorum.getSimulation().runForMs(pauseMs + delayMs);
+        assertThat(quorum.findLeaderId()).isEqualTo(leaderId);
     }
 
     /** Returns the longest time from {@code fault} to the next activation. */

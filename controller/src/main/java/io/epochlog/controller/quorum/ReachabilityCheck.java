@@ -34,6 +34,9 @@ public final class ReachabilityCheck {
     /** Controllers notice a broker's failure or return at slightly different times. */
     private static final int MIN_CONSECUTIVE_ANSWERS = 3;
 
+    /** A new leader reads the brokers' resent proposals before their heartbeats. Its failure detector has a longer grace period. */
+    private static final long ACTIVATION_DELAY_MS = 1_000;
+
     private static final long RETRY_INTERVAL_MS = 1_000;
     private static final long SINGLE_BROKER_BACKOFF_MS = 60_000;
 
@@ -77,9 +80,13 @@ public final class ReachabilityCheck {
         });
     }
 
-    /** Call after taking over from a controller that missed brokers. One broker with a lossy link must not keep that going. */
-    public void startBackoff() {
-        backoffEndMs = runtime.loop().getMonotonicMs() + SINGLE_BROKER_BACKOFF_MS;
+    /** {@code followsResignation} means that the predecessor missed brokers. One broker with a lossy link must not keep that going. */
+    public void handleActivation(boolean followsResignation) {
+        long nowMs = runtime.loop().getMonotonicMs();
+        nextQueryMs = nowMs + ACTIVATION_DELAY_MS;
+        if (followsResignation) {
+            backoffEndMs = nowMs + SINGLE_BROKER_BACKOFF_MS;
+        }
     }
 
     public void closeConnections() {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are simulated, with a one-way delay of up to 0.5 ms. */
@@ -207,6 +208,33 @@ class FailureDetectionTest {
         smallCluster.runForMs(5_000);
         assertThat(smallCluster.getControllerCount("controller_resignations_total"))
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 0", "5000, 1"})
+    void newControllerResignsOnlyIfItKeepsMissingABroker(long outageMs, int expectedResignationCount) {
+        TestCluster smallCluster = new TestCluster(3);
+        int activeId = smallCluster.getActiveId();
+        int successorId = TestCluster.CONTROLLER_IDS.stream()
+                .filter(id -> id != activeId)
+                .findFirst()
+                .orElseThrow();
+        smallCluster.simulation.getNetwork().partition(1, successorId);
+        smallCluster.runForMs(450);
+        smallCluster.simulation.addStepHook(() -> assertThat(smallCluster
+                        .getBroker(2)
+                        .client
+                        .getImage()
+                        .findBroker(1)
+                        .live())
+                .isTrue());
+        smallCluster.simulation.getNode(activeId).kill();
+        smallCluster.runForMs(outageMs);
+        smallCluster.simulation.getNetwork().unblockAllLinks();
+        smallCluster.runForMs(3_000);
+
+        assertThat(smallCluster.getControllerCount("controller_resignations_total"))
+                .isEqualTo(expectedResignationCount);
     }
 
     @Test
