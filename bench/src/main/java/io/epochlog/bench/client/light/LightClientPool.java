@@ -86,8 +86,12 @@ public final class LightClientPool implements ClientPool {
         double threadCount =
                 Math.ceil(Math.max(Math.max(threadsForRate, threadsForBytes), threadsForClients) / shardCount);
         int eventLoopCount = (int) Math.min(Math.max(2, threadCount), cpuCount);
-        metadataPermits =
-                new Semaphore(eventLoopCount * Math.ceilDiv(METADATA_PARTITIONS_PER_THREAD, topology.partitionCount()));
+        metadataPermits = new Semaphore(Math.clamp(
+                (long) eventLoopCount
+                        * topology.topicCount()
+                        * Math.ceilDiv(METADATA_PARTITIONS_PER_THREAD, topology.partitionCount()),
+                1,
+                Integer.MAX_VALUE));
         eventLoops = new MultiThreadIoEventLoopGroup(
                 eventLoopCount, new DefaultThreadFactory("bench-light", true), EpollIoHandler.newFactory());
     }

@@ -25,13 +25,14 @@ final class MetadataUpdater {
     private Set<Uuid> assignedTopicIds = Set.of();
     private boolean isRequested = true;
     private boolean isInFlight;
+    private int permitCount;
     private int handledDisconnectCount;
     private int unchangedCount;
     private int failureCount;
     private long backoffEndUs;
     private long expiryTimeUs = ClientNetwork.NEVER;
 
-    /** Each request in flight holds one of {@code requestPermits}, which clients may share. Without {@code topicNames},
+    /** A request in flight holds one of {@code requestPermits} for each of its topics. Clients may share them. Without {@code topicNames},
      * it requests the assigned topics by ID, as the Java consumer does for a {@code SubscriptionPattern}.
      */
     MetadataUpdater(
@@ -87,8 +88,10 @@ final class MetadataUpdater {
         if (isInFlight || !network.isDue(isRequested ? backoffEndUs : expiryTimeUs)) {
             return;
         }
-        BrokerConnection connection = requestPermits.availablePermits() > 0 ? network.selectLeastLoaded() : null;
-        if (connection == null || !requestPermits.tryAcquire()) {
+        permitCount = Math.max(1, topicNames.size() + assignedTopicIds.size());
+        BrokerConnection connection =
+                requestPermits.availablePermits() >= permitCount ? network.selectLeastLoaded() : null;
+        if (connection == null || !requestPermits.tryAcquire(permitCount)) {
             network.schedulePoll(network.computeRetryTimeUs(0));
         } else {
             isInFlight = true;
@@ -121,7 +124,7 @@ final class MetadataUpdater {
 
     private void finishAttempt(boolean hasChanged) {
         isInFlight = false;
-        requestPermits.release();
+        requestPermits.release(permitCount);
         unchangedCount = hasChanged ? 0 : unchangedCount + 1;
         backoffEndUs = network.computeRetryTimeUs(Math.max(0, unchangedCount - 1));
     }
