@@ -6,12 +6,14 @@ import org.jspecify.annotations.Nullable;
 /** What one connection's Fetch requests need to know of its earlier requests. Confined to the state thread. */
 public final class ConsumerState implements Prefetchable {
     private static final long COMMIT_SERIES_PAUSE_MS = 30_000;
+    private static final long LOOKUP_WINDOW_MS = 100;
 
     private long standaloneCommitCount;
     private long standaloneCommitMs;
     private final DivergedPositions divergedPositions = new DivergedPositions();
     private final RefreshLimiter refreshLimiter = new RefreshLimiter();
-    private long positionLookupMs = Long.MIN_VALUE;
+    private long lookupMs = Long.MIN_VALUE;
+    private boolean hasFetchedSinceLookup = true;
     private @Nullable FetchState fetchState;
 
     /** What the Fetch handler keeps between the requests of a connection. */
@@ -24,13 +26,20 @@ public final class ConsumerState implements Prefetchable {
         return fetchState == null ? 0 : fetchState.prefetchState();
     }
 
-    /** Returns when a ListOffsets or OffsetForLeaderEpoch request last ended. */
-    public long getPositionLookupMs() {
-        return positionLookupMs;
+    /** Call when a Metadata, ListOffsets or OffsetForLeaderEpoch request ends. */
+    public void recordLookup(long nowMs) {
+        lookupMs = nowMs;
+        hasFetchedSinceLookup = fetchState == null;
     }
 
-    public void setPositionLookupMs(long timeMs) {
-        positionLookupMs = timeMs;
+    /**
+     * Records a Fetch request, and returns whether the client may have sent it before it acted on the latest lookup. That holds
+     * for the first one however late it arrives, since a client can send it between two responses.
+     */
+    public boolean recordFetch(long nowMs) {
+        boolean followsLookup = !hasFetchedSinceLookup || lookupMs > nowMs - LOOKUP_WINDOW_MS;
+        hasFetchedSinceLookup = true;
+        return followsLookup;
     }
 
     /** Returns null before the first Fetch request. */

@@ -31,11 +31,9 @@ final class FetchOperation implements ConsumerState.FetchState, FetchPart.Listen
     private static final long MIN_READ_WAIT_MS = 500;
 
     /**
-     * A consumer that looked up a position is about to add a partition to its requests, as after a failover, and cannot
-     * until its long poll returns. For this long after a lookup, polls last {@link #WAIT_AFTER_LOOKUP_MS} at most.
+     * A consumer that looked up a leader or a position is about to add a partition to its requests, as after a failover, and
+     * cannot until its long poll returns.
      */
-    private static final long LOOKUP_WINDOW_MS = 100;
-
     private static final long WAIT_AFTER_LOOKUP_MS = 20;
 
     private final BrokerContext context;
@@ -190,8 +188,8 @@ final class FetchOperation implements ConsumerState.FetchState, FetchPart.Listen
     }
 
     private long computeWaitMs(FetchRequestReader request) {
-        boolean followsLookup = connection.getConsumerState().getPositionLookupMs()
-                > context.getLoop().getEventMs() - LOOKUP_WINDOW_MS;
+        boolean followsLookup =
+                connection.getConsumerState().recordFetch(context.getLoop().getEventMs());
         return connection.isLongPollBlockingRequests()
                 ? 0
                 : Math.min(request.getMaxWaitMs(), followsLookup ? WAIT_AFTER_LOOKUP_MS : MAX_WAIT_MS);

@@ -132,7 +132,7 @@ public final class OffsetLookupHandler {
     private CompletionBarrier createBarrier(Exchange exchange, ApiMessage response) {
         ConsumerState consumer = exchange.getSession().getConsumerState();
         return new CompletionBarrier(() -> {
-            consumer.setPositionLookupMs(context.getLoop().getMonotonicMs());
+            consumer.recordLookup(context.getLoop().getMonotonicMs());
             exchange.sendResponse(response);
         });
     }

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.metadata;
 
 import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.ConsumerState;
 import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.security.AuthorizedOperations;
@@ -310,6 +311,10 @@ public final class MetadataHandler {
                 }
             }
             addAuthorizedOperations(response);
+            ConsumerState consumer = exchange.getSession().getConsumerState();
+            if (consumer.getFetchState() != null) {
+                consumer.recordLookup(context.getLoop().getMonotonicMs());
+            }
             exchange.sendResponse(response);
         }
 

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -155,6 +156,21 @@ class FetchTest {
         consumer.receiveResponse(OffsetForLeaderEpochResponseData.class);
         consumer.fetchPartition(topic, Requests.createPosition(1, 0));
         assertThat(cluster.simulation.getNowMs() - startMs).isLessThan(30);
+    }
+
+    @Test
+    void shortensOnlyTheFirstLatePollAfterMetadata() {
+        consumer.sendRequest(Requests.createFetch(topic, Requests.createPosition(1, 0)));
+        consumer.sendRequest(Requests.createMetadata());
+        consumer.receiveFetchResults();
+        consumer.receiveResponse(MetadataResponseData.class);
+        cluster.simulation.runForMs(1_000);
+
+        long startMs = cluster.simulation.getNowMs();
+        consumer.fetchPartition(topic, Requests.createPosition(1, 0));
+        assertThat(cluster.simulation.getNowMs() - startMs).isLessThan(30);
+        consumer.fetchPartition(topic, Requests.createPosition(1, 0));
+        assertThat(cluster.simulation.getNowMs() - startMs).isGreaterThan(400);
     }
 
     @Test
