@@ -135,6 +135,11 @@ public final class ControllerNode {
         return activeController == null || active ? null : guard.findInactiveReason();
     }
 
+    /** See {@link MetadataLog#findWaitReason}. */
+    public @Nullable String findWaitReason() {
+        return log.findWaitReason();
+    }
+
     /** Returns whether this controller has caught up since it started (R13). */
     public boolean isCaughtUp() {
         return log.isCaughtUp();

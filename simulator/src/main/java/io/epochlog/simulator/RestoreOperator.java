@@ -157,6 +157,8 @@ final class RestoreOperator {
                     && cluster.findInactiveReason() != null) {
                 restored = true;
                 startAttempt();
+            } else if (restored && cluster.hasDivergedController()) {
+                startAttempt();
             }
         } else if (attempt.state() == Future.State.SUCCESS) {
             expectedUserNames = Set.copyOf(acknowledgedUserNames);

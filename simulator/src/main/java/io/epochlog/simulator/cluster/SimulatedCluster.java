@@ -324,6 +324,13 @@ public final class SimulatedCluster {
                 .orElse(null);
     }
 
+    /** Returns whether a controller asks for {@code cluster recover} because a follower has committed more than its log holds. */
+    public boolean hasDivergedController() {
+        return controllers.values().stream()
+                .map(ControllerNode::findWaitReason)
+                .anyMatch(reason -> reason != null && reason.contains("as after a restore from backups"));
+    }
+
     /** Runs {@code cluster recover} on a controller's machine. All controllers stay stopped until {@link #endRecovery}. */
     public CompletableFuture<ClusterRecovery.Result> startRecovery(
             int controllerId, Set<Integer> lostBrokerIds, long timeoutMs) {
