@@ -39,9 +39,9 @@ Seeds 600000000 to 600049999 ran after the last fix of a known loss, and before 
 | 600040400 | **Wrong answer:** a `read_committed` Fetch had records above the last stable offset that it stated | A forced election made the log recompute its open transactions while a disk read was in progress, so that offset fell to 0. `FetchCursor` now drops such records, and the seed passes on that build with the fix. No deterministic test covers it |
 | 600005851, 600006907, 600026920 | A partition stays offline after `cluster recover` | The documented wait for ambiguous logs. The simulated operator now follows that runbook, and the first two pass on that build |
 | 600008801 | No active controller for 30 s | By its log, the known issue of a controller with copied files |
-| 600000816, 600015279 | A needless `INVALID_RECORD`, in runs with forced elections and deleted records | **Open,** not diagnosed |
-| 600008400, 600048020 | A new transactional instance does not initialize in time | **Open,** not diagnosed. In the second, a repair with no damaged range keeps failing |
-| 600039305 | A replica does not become in sync | **Open,** not diagnosed. A repair of offsets 0 to 34 keeps failing at both peers |
+| 600000816, 600015279 | A needless `INVALID_RECORD`, in runs with forced elections and deleted records | Documented limits that the checker does not accept. In the first, every replica had lost the producer state. In the second, timestamps were constant, and the leader could not list the deleted batches |
+| 600008400, 600048020 | A new transactional instance does not initialize in time | The first passes on that build with the two later fixes of call links; it was not traced. The second is [an endless repair](bug-endless-repairs-of-compacted-logs.md), now fixed |
+| 600039305 | A replica does not become in sync | [Another endless repair](bug-endless-repairs-of-compacted-logs.md), now fixed |
 
 ## 50,000 seeds on d46dc029
 
@@ -116,10 +116,37 @@ The first version measured the delay from the moment at which retention was enab
 
 ## With shards, undelete and tiered storage
 
-On 34cad19d, 18,570 seeds from 710000000 on had six failures, and none was a loss, a duplicate or a wrong answer. Each run of 1,000 seeds ended at its first failure.
+On 34cad19d, 18,570 seeds from 710000000 on had six failures, and none was a loss, a duplicate or a wrong answer. Each run of 1,000 seeds ended at its first failure; `--max-failures` avoids that.
 
 | Seeds | Failure |
 |---|---|
-| 710002912, 710006304, 710007896, 710016072 | A transactional batch gets `INVALID_RECORD`. Presumably the refusal of bug-retry-of-deleted-transactional-batch.md; not traced |
+| 710002912, 710006304, 710007896, 710016072 | A transactional batch gets `INVALID_RECORD`: [a rebuilt leader lacked the open transactions](bug-retry-of-deleted-transactional-batch.md). Fixed |
 | 710001792 | Consumers of a tiered topic do not reach the end in time; not diagnosed |
-| 710008258 | A producer that skips sequences has no success for 30 s, after recoveries and with three shards; not diagnosed |
+| 710008258 | A partition stays offline: [a broker was restored to before a move between shards](bug-restored-broker-before-shard-move.md). Fixed |
+
+Further campaigns ran while those were fixed. None had a loss, a duplicate or a wrong answer.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 34cad19d | About 10,500 from 720000000 | 720002264 and 720008848: `INVALID_RECORD` of a transaction. 720005889: the restored broker. 720000904: below |
+| With the open transactions in snapshots | 10,586 from 76000000, most with transactions and compaction | None |
+| bd0bd211 | 6,926 from 730000000 | 730005356 exceeded two minutes of real time on a saturated machine, and passes alone |
+
+| Seed (build) | Symptom | Diagnosis |
+|---|---|---|
+| 720000904 (34cad19d) | A new, empty partition stays offline after a recovery | [Two flagged logs](bug-two-lost-logs-after-recovery.md), the known wait. One disk was lost. The other store was new to the controllers, and its broker stopped before the flag was cleared |
+| 75900629 (164cf42a) | A partition stays offline | The operator forced the election of a replica whose files were lost, and the others emptied their logs to follow it. It needs another forced election, which the simulated operator withholds because no log is complete |
+| 75900461 (164cf42a) | No active controller after a restore of all | **In the simulator.** The Raft leader asked for `cluster recover`, and the simulated operator read only the controller's own requests. It now reads both, and the seed passes on that build |
+
+## The time of the mutations
+
+`MutationTest` took 580 s on five cores of a busy machine. Each mutation ran its seeds in groups of one per core, so most of a group was wasted after an early detection.
+
+| Change | Effect |
+|---|---|
+| A scenario detects the stale commit of a pointer | Its first detection was near the 450th seed of a budget of 1,000, and took 154 s |
+| Only the scenario detects ignored claims of a bucket | Its first detection was the 799th seed, of 2,377 for all mutations |
+| Threads take different mutations (`DetectionSearch`) | 0.21 s per needed seed, from about 0.34 s; one run each, under different load |
+| `UndeleteFault` lists no disks after each step | It had 8% of a campaign's samples; the gain was not measured. The rest of the profile is flat |
+
+The latest remaining detections were the 162nd, 135th and 123rd seeds. `MutationCallSitesTest` finds a removed call site without running seeds.
