@@ -151,9 +151,11 @@ public final class SegmentSalvage {
         }
         try {
             ByteBuffer replacement = reader.readBatches(partitionId, log, offset, offset + 1, 0);
-            return replacement
-                    .slice(replacement.position(), BatchHeader.SIZE_BYTES)
-                    .equals(header.slice(0, BatchHeader.SIZE_BYTES));
+            // The damage can be in this batch's leader epoch, which its CRC omits.
+            return BatchHeader.getBaseOffset(replacement, replacement.position()) == offset
+                    && BatchHeader.hasSameContent(
+                            replacement.slice(replacement.position(), BatchHeader.SIZE_BYTES),
+                            header.slice(0, BatchHeader.SIZE_BYTES));
         } catch (DamagedDataException e) {
             return false;
         }

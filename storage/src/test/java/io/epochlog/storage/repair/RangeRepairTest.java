@@ -479,6 +479,18 @@ class RangeRepairTest {
         damaged.awaitIntactLogs();
     }
 
+    /** No CRC covers the leader epoch, so only the repaired copy of the damaged batch shows whose chunk it is. */
+    @Test
+    void repairsFromChunkWhoseOnlyOtherBatchHasDamagedLeaderEpoch() throws IOException {
+        ReplicatedStores damaged = new ReplicatedStores(1, 2, StorageSettings.TINY);
+        damaged.commitEpoch(1, 2, 40);
+        damaged.evictCaches();
+        damaged.flipTwoBits(0, 1, LEADER_EPOCH_BIT);
+        damaged.flipTwoBits(1, 0, VALUE_BIT);
+
+        damaged.awaitIntactLogs();
+    }
+
     @Test
     void retentionDeletesSplitFileOnlyWithItsLastPart() throws IOException {
         String path = replicas.findBatch(0, 12, ".segment").path();
