@@ -95,7 +95,7 @@ networks exist, so `allow.unauthenticated` states that decision in the file.
 
 ## Reloading
 
-A node hashes its files every 5 s. File events were rejected: Kubernetes swaps a link two levels above the file, and a certificate that is not yet valid needs a retry without an event.
+A node hashes its files every 2 s; at 5 s, a renewal took up to 6 s, against the 5 s that the manual states. File events were rejected: Kubernetes swaps a link two levels above the file, and a certificate that is not yet valid needs a retry without an event.
 
 ## Entries per request
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Gives a node's TLS contexts the credentials of changed files, if all files are valid. One thread reloads; any can read. */
 public final class TlsReloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(TlsReloader.class);
-    private static final long INTERVAL_MS = 5_000;
+    private static final long INTERVAL_MS = 2_000;
 
     private final NodeConfig config;
     private final NodeTls tls;
