@@ -109,3 +109,13 @@ DMA would do. No part that belongs to sharding is large enough to close the gap,
 
 `auto` stays one shard for each directory. Shards cost 480 MiB each, and at 120,000 about half as much CPU again as one shard. They were measured on one machine size,
 on tmpfs only, and never at a low rate.
+
+Two cores per broker gave the same picture at ff7cd28e, with light clients on tmpfs and one run each. The main job's two ran at the same time, on the halves of one machine.
+
+| Shards | Highest rate within 100 ms, msg/s | Main job: p99, ms | CPU per message, µs | RSS, MiB |
+|---|---|---|---|---|
+| 1 | 420,000 | 53 | 77.7 | 1,002 |
+| 2 | 510,000 | 59 | 87.3 | 1,502 |
+
+So a default by cores would cost every broker below saturation. An upgraded broker would also get shards that stay empty until a rebalance, and each move there
+leaves its partition with one copy less.

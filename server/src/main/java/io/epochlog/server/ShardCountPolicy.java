@@ -13,7 +13,13 @@ import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns {@code shard.count} into the number of shards that a broker starts with. */
+/**
+ * Turns {@code shard.count} into the number of shards that a broker starts with.
+ *
+ * <p>{@code auto} does not follow the cores. More shards raise the highest rate, by a fifth on two cores and about twofold on six. But
+ * each takes 500 MiB, they cost more CPU time per message below that rate, and removing one moves its replicas. Set the count to
+ * the cores once one shard is saturated (journal/shards.md, "The default").
+ */
 record ShardCountPolicy(NodeConfig config, Disk firstDisk, MemoryLimit memoryLimit)
         implements ShardDirectories.CountPolicy {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardCountPolicy.class);
