@@ -73,6 +73,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Package layout](package-layout.md)
 - [Partial failures and slow brokers](partial-failures.md)
 - [Performance of 0.1.0](performance-0.1.0.md)
+- [Performance of the development builds of 0.4.0](performance-before-0.4.0.md)
 - [Placement with a bounded peer set](placement.md)
 - [Metadata refreshes and planned changes](planned-changes.md)
 - [Each producer ID has one principal](producer-id-owners.md)
