@@ -71,7 +71,7 @@ A review found three bugs by reading, and each then reproduced in a test. `Unsta
 | Case | Consequence | Fix |
 |---|---|---|
 | Records became due while their topic was hidden | They were purged within a second of its undeletion | An undeletion counts as a lowered limit |
-| A forced election removed hidden records | `quarantine restore` skipped them as deleted after their undeletion | The undeletion lowers the gap's `deletedOffset` |
+| A forced election removed hidden records | `quarantine restore` skipped them as deleted after their undeletion | The undeletion lowers the gap's `deletedOffset`. The start of a batch whose rest was restored before counts as uncertain |
 | Records were purged between the listing and the request | The command reported them as restored | The controller refuses, and the command checks the result |
 | DeleteGroups or OffsetDelete met an open transaction | `group undelete` restored the offset before it | Its offset stays pending, marked as deleted |
 | OffsetDelete named a successor | It dropped the hidden topic's pending offset | A removal spares those |

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -63,7 +64,7 @@ final class RestorePlan {
         UNCOMMITTED,
         /**
          * No forced election removed it, a second copy may have been deleted or compacted, it would supersede a newer record of its
-         * key, or an equal record was restored from a file that is not available.
+         * key, an equal record was restored from a file that is not available, or an earlier run restored only later records of its batch.
          */
         UNCERTAIN
     }
@@ -109,8 +110,14 @@ final class RestorePlan {
                 if (next != null
                         && next.position().equals(RemovedBatch.readPosition(bytes))
                         && next.restoreProducerId() == RecordIdentity.deriveRestoreProducerId(bytes)) {
+                    int firstSequence = restoredRecordsByProducerId
+                            .getOrDefault(next.restoreProducerId(), List.of())
+                            .size();
                     target.appendBatch(RestoredBatches.createBatch(
-                            bytes, Objects.requireNonNull(missingRecords.get(next)), next.restoreProducerId()));
+                            bytes,
+                            Objects.requireNonNull(missingRecords.get(next)),
+                            next.restoreProducerId(),
+                            firstSequence));
                     remainingBatches.removeFirst();
                 }
             });
@@ -140,7 +147,9 @@ final class RestorePlan {
         while (quarantine.getGaps().skipForward(offset) < log.logEndOffset()) {
             for (RecordBatch batch : target.fetchBatches(offset).batches()) {
                 if (producerIds.contains(batch.producerId())) {
-                    restoredRecordsByProducerId.put(batch.producerId(), RecordIdentity.listIdentities(batch));
+                    restoredRecordsByProducerId
+                            .computeIfAbsent(batch.producerId(), _ -> new ArrayList<>())
+                            .addAll(RecordIdentity.listIdentities(batch));
                 } else if (RecordIdentity.isRestoreProducerId(batch.producerId())) {
                     RecordIdentity.listIdentities(batch).stream()
                             .map(RecordIdentity::contentHash)
@@ -228,6 +237,13 @@ final class RestorePlan {
 
     private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
         boolean isBatchUncertain = isUncertain(batch);
+        boolean isRestoredInPart = restoredRecordsByProducerId.containsKey(batch.restoreProducerId());
+        // R17: an earlier run can have omitted the records before this index as deleted, and they can have been
+        // undeleted since.
+        int firstRestoredIndex = IntStream.range(0, batch.recordCount())
+                .filter(index -> isRestoredInPart && getCopies(batch, index).restored)
+                .findFirst()
+                .orElse(0);
         for (int index = 0; index < batch.recordCount(); index++) {
             RecordCopies copies = getCopies(batch, index);
             boolean mayBeRestored = batch.producerId() >= 0
@@ -242,10 +258,11 @@ final class RestorePlan {
                 status = Status.RETRIED;
             } else if (copies.restored) {
                 status = Status.RESTORED;
-            } else if (restoredRecordsByProducerId.containsKey(batch.restoreProducerId())) {
+            } else if (isRestoredInPart && index >= firstRestoredIndex) {
                 // The run that restored the batch's other records found another copy of this one.
                 status = Status.RETRIED;
-            } else if ((isBatchUncertain || mayBeRestored || maySupersedeNewerRecord) && !includesUncertain) {
+            } else if ((isBatchUncertain || mayBeRestored || index < firstRestoredIndex || maySupersedeNewerRecord)
+                    && !includesUncertain) {
                 status = Status.UNCERTAIN;
             } else {
                 status = Status.MISSING;

@@ -30,8 +30,8 @@ final class RestoredBatches {
 
     private RestoredBatches() {}
 
-    /** Returns the records of {@code bytes} at {@code indexes} as the first batch of {@code producerId}. */
-    static MemoryRecords createBatch(ByteBuffer bytes, BitSet indexes, long producerId) {
+    /** Returns the records of {@code bytes} at {@code indexes} as a batch of {@code producerId}. */
+    static MemoryRecords createBatch(ByteBuffer bytes, BitSet indexes, long producerId, int firstSequence) {
         DefaultRecordBatch batch = (DefaultRecordBatch) RemovedBatch.decodeBatch(bytes);
         int recordCount = indexes.cardinality();
         ByteBuffer records = recordCount == BatchHeader.getOffsetCount(bytes, 0)
@@ -52,7 +52,7 @@ final class RestoredBatches {
                 batch.maxTimestamp(),
                 producerId,
                 (short) 0,
-                0,
+                firstSequence,
                 false,
                 false,
                 false,

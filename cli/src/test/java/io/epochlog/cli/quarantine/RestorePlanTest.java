@@ -337,6 +337,22 @@ final class RestorePlanTest {
     }
 
     @Test
+    void needsConsentForUndeletedStartOfBatchThatWasRestoredInPart() throws IOException {
+        QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "a", "b", "c"));
+        deletedOffset = 4;
+        restoreRecords(file);
+        deletedOffset = 0;
+
+        assertThat(restoreRecords(file).countRecords(RestorePlan.Status.UNCERTAIN))
+                .isEqualTo(1);
+        new RestorePlan(readQuarantine(file), target, compacted, true).appendMissingRecords();
+        assertThat(listValues()).containsExactly("b", "c", "a");
+        assertThat(RemovedBatch.decodeBatch(log.getLast()).baseSequence()).isEqualTo(2);
+        assertThat(restoreRecords(file).countRecords(RestorePlan.Status.RESTORED))
+                .isEqualTo(3);
+    }
+
+    @Test
     void needsConsentOnceRetentionMayHaveDeletedSecondCopy() throws IOException {
         log.add(createBatch(5, GAP_END, 1, 0, "expired"));
         logStartOffset = GAP_END + 1;
