@@ -296,6 +296,9 @@ enum Mutation {
             "removed the uploaded records",
             Patch.overrideResult("replication.ReplicaSet#restoreUploadedRecords -> isRequired", false)),
     S12_READS_ARE_NOT_VERIFIED(Patch.overrideResult("tiering.PartitionObjects#checkContent -> matchesBytes", true)),
+    S18_OTHER_CLAIMS_ARE_IGNORED(
+            "missing or short object",
+            Patch.redirectCall("tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck")),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
             "kafka.fetch.FetchCursor#selectRemoteRecords -> listAborts",
             (code, _) -> code.pop2()
