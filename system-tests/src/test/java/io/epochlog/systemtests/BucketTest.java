@@ -3,10 +3,12 @@ package io.epochlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.LocalCluster;
 import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
+import io.epochlog.systemtests.fixture.TestProcess;
 import io.epochlog.testkit.GarageServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,18 +79,7 @@ class BucketTest {
         String topic = clients.createTopic("tiered", 1);
         TopicPartition partition = new TopicPartition(topic, 0);
         List<String> committedValues = produceTransactions(clients, topic);
-        ClusterControl.waitUntil(
-                "a broker has reached the bucket",
-                () -> fixture.runCommandInJvm(
-                                        "topic",
-                                        "alter",
-                                        topic,
-                                        "--config",
-                                        "remote.storage.enable=true",
-                                        "--config",
-                                        "local.retention.bytes=0")
-                                .exitCode()
-                        == 0);
+        enableDrops(topic);
         ClusterControl.waitUntil(
                 "all records are dropped",
                 () -> listLocalStart(clients, partition) >= TRANSACTION_COUNT * (RECORDS_PER_TRANSACTION + 1L));
@@ -119,6 +110,59 @@ class BucketTest {
         ClusterControl.waitUntil(
                 "the objects are deleted",
                 () -> fixture.readMetric(purgerId, "tiering_deleted_objects_total") > deletedCount + 10);
+    }
+
+    @Test
+    void restoredBackupReadsLaterUploadsAndWritesOnlyAfterItsClaim() throws Exception {
+        StockClients clients = fixture.getClients();
+        LocalCluster cluster = fixture.getCluster();
+        String topic = clients.createTopic("restored", 1);
+        TopicPartition partition = new TopicPartition(topic, 0);
+        List<LogRecord> records = new ArrayList<>(clients.produceRecords(topic, 1_000));
+        enableDrops(topic);
+        cluster.getBrokers().forEach(broker -> cluster.stopNode(broker.id()));
+        cluster.getBrokers().forEach(broker -> cluster.snapshotDisk(broker.id()));
+        cluster.getBrokers().forEach(broker -> cluster.startNode(broker.id()));
+        cluster.waitUntilHealthy();
+        records.addAll(clients.produceRecords(topic, 1_000));
+        ClusterControl.waitUntil("all records are dropped", () -> listLocalStart(clients, partition) == 2_000);
+
+        cluster.killCluster();
+        cluster.getBrokers().forEach(broker -> cluster.rollbackDisk(broker.id()));
+        cluster.getControllers().forEach(controller -> cluster.wipeDisk(controller.id()));
+        cluster.getBrokers().forEach(broker -> cluster.startNode(broker.id()));
+        TestProcess.createEpochlog(
+                        "cluster",
+                        "recover",
+                        "--data-directory=" + cluster.getDirectory().root())
+                .run()
+                .assertSuccess();
+        ClusterControl.waitUntil(
+                "health names the remedy",
+                () -> fixture.runCommandInJvm("cluster", "health").output().contains("cluster claim-bucket"));
+        assertThat(clients.readTopic(topic)).isEqualTo(records);
+        records.addAll(clients.produceRecords(topic, 1_000));
+        assertThat(listLocalStart(clients, partition)).isEqualTo(2_000);
+
+        fixture.runCommandInJvm("cluster", "claim-bucket").assertSuccess();
+        ClusterControl.waitUntil("uploads resume", () -> listLocalStart(clients, partition) == 3_000);
+        fixture.runCommandInJvm("cluster", "health", "--wait").assertSuccess();
+        assertThat(clients.readTopic(topic)).isEqualTo(records);
+    }
+
+    private void enableDrops(String topic) {
+        ClusterControl.waitUntil(
+                "a broker has reached the bucket",
+                () -> fixture.runCommandInJvm(
+                                        "topic",
+                                        "alter",
+                                        topic,
+                                        "--config",
+                                        "remote.storage.enable=true",
+                                        "--config",
+                                        "local.retention.bytes=0")
+                                .exitCode()
+                        == 0);
     }
 
     /** Every third transaction aborts. Timestamps increase by 1 ms with each record. */
