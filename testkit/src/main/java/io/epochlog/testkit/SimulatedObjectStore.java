@@ -123,17 +123,20 @@ public final class SimulatedObjectStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<ByteBuffer> readRange(String key, long position, int length) {
+    public CompletableFuture<ByteBuffer> readRange(String key, long position, int length, byte @Nullable [] target) {
         Fault fault = drawFault();
         return sendRequest("GET " + key, fault, () -> {
-            ByteBuffer content = objects.get(key);
-            if (content == null || position >= content.limit()) {
-                throw new ObjectStoreException("key=" + key + " has no byte at position=" + position);
-            }
-            ByteBuffer range = ByteBuffer.allocate((int) Math.min(length, content.limit() - position));
-            corruptIfDrawn(fault, range.put(0, content, (int) position, range.limit()));
-            return range;
-        });
+                    ByteBuffer content = objects.get(key);
+                    if (content == null || position >= content.limit()) {
+                        throw new ObjectStoreException("key=" + key + " has no byte at position=" + position);
+                    }
+                    ByteBuffer range = ByteBuffer.allocate((int) Math.min(length, content.limit() - position));
+                    corruptIfDrawn(fault, range.put(0, content, (int) position, range.limit()));
+                    return range;
+                })
+                .thenApply(range -> target == null
+                        ? range
+                        : ByteBuffer.wrap(target).put(range).flip());
     }
 
     @Override

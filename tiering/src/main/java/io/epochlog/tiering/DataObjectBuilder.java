@@ -17,18 +17,28 @@ import org.jspecify.annotations.Nullable;
 /** S1: stores one range of a leader's stable batches as a data object. Confined to the state thread. */
 final class DataObjectBuilder {
     private final TieringSettings settings;
+    private final ArrayPool arrays;
     private final PartitionLeader leader;
     private final ObjectWriter writer;
     private final List<IndexEntry> blocks = new ArrayList<>();
     private final List<ByteBuffer> blockBatches = new ArrayList<>();
+
+    /** Holds the blocks after the first, as far as they fit, so that a small object takes no pooled array. */
+    private @Nullable ByteBuffer pooledBuffer;
+
     private long sizeBytes;
     private long cumulativeBytes;
     private long stampMs;
 
     /** {@code previous} is the entry that the object follows, if any. */
     DataObjectBuilder(
-            TieringSettings settings, PartitionLeader leader, ObjectWriter writer, @Nullable IndexEntry previous) {
+            TieringSettings settings,
+            ArrayPool arrays,
+            PartitionLeader leader,
+            ObjectWriter writer,
+            @Nullable IndexEntry previous) {
         this.settings = settings;
+        this.arrays = arrays;
         this.leader = leader;
         this.writer = writer;
         cumulativeBytes = previous == null ? 0 : previous.cumulativeBytes();
@@ -40,7 +50,7 @@ final class DataObjectBuilder {
         return LocalBlock.readFrom(leader.getLog(), offset, endOffset, settings.blockBytes())
                 .thenCompose(this::addBlock)
                 .thenCompose(nextOffset -> nextOffset < endOffset && sizeBytes < maxBytes
-                        ? uploadRange(nextOffset, endOffset, maxBytes)
+                        ? acquireBuffer().thenCompose(_ -> uploadRange(nextOffset, endOffset, maxBytes))
                         : writeObject());
     }
 
@@ -52,28 +62,44 @@ final class DataObjectBuilder {
     private CompletableFuture<IndexEntry> writeObject() {
         CompletableFuture<IndexEntry> object = writer.writeData(blocks, blockBatches);
         blockBatches.clear();
-        return object;
+        return object.thenApply(entry -> {
+                    if (pooledBuffer != null) {
+                        arrays.releaseArray(pooledBuffer.array());
+                    }
+                    return entry;
+                })
+                .whenComplete((_, _) -> pooledBuffer = null);
+    }
+
+    private CompletableFuture<Void> acquireBuffer() {
+        return pooledBuffer != null
+                ? Futures.createCompleted()
+                : arrays.acquireArray().thenAccept(array -> pooledBuffer = ByteBuffer.wrap(array));
     }
 
     /** Returns the end of the block. */
     private CompletableFuture<Long> addBlock(LocalBlock block) {
-        long endOffset = BatchHeader.findEndOffset(block.batches());
+        long blockStampMs = block.getStampMs();
+        ByteBuffer batches = block.moveTo(
+                pooledBuffer != null && pooledBuffer.remaining() >= block.getSizeBytes()
+                        ? pooledBuffer
+                        : ByteBuffer.allocate(block.getSizeBytes()));
+        long endOffset = BatchHeader.findEndOffset(batches);
         TieringException.checkCondition(
                 !leader.hasEnded() && endOffset <= leader.getLog().getStableOffset(),
                 "the leadership or its stable offset has changed");
         CompletableFuture<@Nullable List<TransactionRange>> search = new CompletableFuture<>();
-        leader.getLog().getTransactions().findAborts(block.batches(), search::complete);
+        leader.getLog().getTransactions().findAborts(batches, search::complete);
         return search.thenApply(aborts -> {
             if (aborts == null) {
                 throw new TieringException("the aborted transactions below offset=" + endOffset + " are unreadable");
             }
-            addEntry(block, endOffset, aborts);
+            addEntry(batches, blockStampMs, endOffset, aborts);
             return endOffset;
         });
     }
 
-    private void addEntry(LocalBlock block, long endOffset, List<TransactionRange> aborts) {
-        ByteBuffer batches = block.batches();
+    private void addEntry(ByteBuffer batches, long blockStampMs, long endOffset, List<TransactionRange> aborts) {
         long maxTimestampMs = Long.MIN_VALUE;
         for (int position = 0; position < batches.limit(); position += BatchHeader.getBatchSize(batches, position)) {
             if (!GapBatches.isGapBatch(batches, position)) {
@@ -83,8 +109,7 @@ final class DataObjectBuilder {
         }
         // R11: a provisional stamp proves no age, and one from a wrong clock would keep the object for too long.
         long nowMs = leader.getRetentionTimeMs();
-        stampMs = Math.max(
-                stampMs, MedianClock.isProvisional(block.stampMs()) ? nowMs : Math.min(block.stampMs(), nowMs));
+        stampMs = Math.max(stampMs, MedianClock.isProvisional(blockStampMs) ? nowMs : Math.min(blockStampMs, nowMs));
         long startOffset = BatchHeader.getBaseOffset(batches, 0);
         String name = blocks.isEmpty()
                 ? writer.formatName(startOffset, "data")

@@ -19,7 +19,7 @@ record LogComparison(PartitionObjects objects, PartitionLog log) {
         ByteBuffer uploaded = RemoteBlock.sliceBatches(batches, offset, endOffset, Integer.MAX_VALUE);
         return LocalBlock.readFrom(log, offset, endOffset, uploaded.remaining())
                 .thenAccept(local -> TieringException.checkCondition(
-                        local.batches().equals(uploaded),
+                        local.releaseAndCompare(uploaded),
                         "the uploaded batches from offset=" + offset + " differ from the local ones"));
     }
 

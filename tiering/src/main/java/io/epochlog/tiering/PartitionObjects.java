@@ -14,6 +14,7 @@ import io.epochlog.tiering.format.TieringException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's objects in the bucket, by name. Every read is verified. Confined to the state thread. */
 final class PartitionObjects {
@@ -40,14 +41,18 @@ final class PartitionObjects {
     }
 
     CompletableFuture<ByteBuffer> readRange(ObjectRange range) {
-        return readAdjacentRanges(List.of(range)).thenApply(List::getFirst);
+        return readAdjacentRanges(List.of(range), null).thenApply(List::getFirst);
     }
 
-    /** Reads consecutive ranges of one object in one request. */
-    CompletableFuture<List<ByteBuffer>> readAdjacentRanges(List<ObjectRange> ranges) {
+    /** Reads consecutive ranges of one object in one request, into {@code target} if they fit. */
+    CompletableFuture<List<ByteBuffer>> readAdjacentRanges(List<ObjectRange> ranges, byte @Nullable [] target) {
         ObjectRange first = ranges.getFirst();
         int length = ranges.stream().mapToInt(ObjectRange::length).sum();
-        return context.callStore(store -> store.readRange(prefix + first.name(), first.position(), length))
+        return context.callStore(store -> store.readRange(
+                        prefix + first.name(),
+                        first.position(),
+                        length,
+                        target != null && length <= target.length ? target : null))
                 .thenApply(bytes -> {
                     TieringException.checkCondition(
                             bytes.remaining() == length, "key=" + prefix + first.name() + " is too short");

@@ -53,6 +53,7 @@ public final class TieredStorage implements RemoteStorage {
         renewal = new Job(context, "renew this cluster's claim in the bucket", this::renewClaim);
         shared = new Uploader.Shared(
                 new TaskLimiter(runtime.loop(), broker.settings.uploadCount()),
+                new ArrayPool(context, broker.settings.objectBytes() + broker.settings.blockBytes()),
                 new Verifier(context, logStore, broker.verifications),
                 localLogs);
         runtime.metrics()

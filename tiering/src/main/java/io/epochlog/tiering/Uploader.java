@@ -29,7 +29,7 @@ final class Uploader {
     private long lastAttemptNumber;
 
     /** What the uploaders of one shard share. {@code limiter} bounds the data objects in memory. */
-    record Shared(TaskLimiter limiter, Verifier verifier, RepairSource localLogs) {}
+    record Shared(TaskLimiter limiter, ArrayPool arrays, Verifier verifier, RepairSource localLogs) {}
 
     Uploader(TieringContext context, Shared shared, PartitionLeader leader, PartitionObjects objects) {
         this.context = context;
@@ -63,6 +63,7 @@ final class Uploader {
         return runAttempt(parent, (root, editor) -> {
             DataObjectBuilder builder = new DataObjectBuilder(
                     context.settings,
+                    shared.arrays(),
                     leader,
                     editor.writer(),
                     root.entries().isEmpty() ? null : root.entries().getLast());
@@ -84,7 +85,8 @@ final class Uploader {
             long offset = Math.max(lost.startOffset(), root.startOffset());
             TieringException.checkCondition(offset < lost.endOffset(), "the lost object has expired");
             return shared.limiter()
-                    .runTask(() -> new DataObjectBuilder(context.settings, leader, editor.writer(), null)
+                    .runTask(() -> new DataObjectBuilder(
+                                    context.settings, shared.arrays(), leader, editor.writer(), null)
                             .uploadRange(offset, lost.endOffset(), Long.MAX_VALUE))
                     .thenCompose(object -> editor.replaceObject(root.entries(), object))
                     .thenApply(entries -> root.withEntries(root.startOffset(), entries));

@@ -18,7 +18,9 @@ import io.epochlog.tiering.VerificationRequest.Reply;
 import io.epochlog.tiering.VerificationRequest.Status;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexPage;
+import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ final class Verifier {
     private final TieringContext context;
     private final LogStore store;
     private final TaskLimiter limiter;
+    private final ArrayPool arrays;
     private final CallChannel<VerificationRequest, Reply> calls;
     private final Map<VerificationRequest, CompletableFuture<Reply>> results = new HashMap<>();
 
@@ -53,6 +56,7 @@ final class Verifier {
         this.context = context;
         this.store = store;
         limiter = new TaskLimiter(context.loop, MAX_VERIFICATION_COUNT);
+        arrays = new ArrayPool(context, BLOCKS_PER_READ * context.settings.blockBytes());
         calls = new CallChannel<>(
                 context.runtime,
                 context.controller,
@@ -150,11 +154,19 @@ final class Verifier {
 
     private CompletableFuture<Void> verifyBlocks(
             VerificationRequest request, PartitionObjects objects, List<IndexEntry> blocks) {
-        return objects.readAdjacentRanges(blocks.stream().map(IndexEntry::range).toList())
-                .thenCompose(contents -> Futures.runInOrder(
-                        blocks,
-                        block -> new LogComparison(objects, getJoinedLog(request))
-                                .compareBlock(block, contents.get(blocks.indexOf(block)), block.endOffset())));
+        List<ObjectRange> ranges = blocks.stream().map(IndexEntry::range).toList();
+        return arrays.acquireArray()
+                .thenCompose(array -> objects.readAdjacentRanges(ranges, array)
+                        .thenCompose(contents -> compareBlocks(request, objects, blocks, contents)
+                                .whenComplete((_, _) -> arrays.releaseArray(array))));
+    }
+
+    private CompletableFuture<Void> compareBlocks(
+            VerificationRequest request, PartitionObjects objects, List<IndexEntry> blocks, List<ByteBuffer> contents) {
+        return Futures.runInOrder(
+                blocks,
+                block -> new LogComparison(objects, getJoinedLog(request))
+                        .compareBlock(block, contents.get(blocks.indexOf(block)), block.endOffset()));
     }
 
     private PartitionLog getJoinedLog(VerificationRequest request) {

@@ -3,6 +3,7 @@ package io.epochlog.runtime.objectstore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One bucket of an S3-compatible service. Thread-safe; no method blocks. Each future completes on an arbitrary thread and within the
@@ -15,11 +16,16 @@ public interface ObjectStore {
     /** Returns the name of the bucket. */
     String getBucketName();
 
-    /** Stores the remaining bytes of {@code parts}, which are heap buffers and must not change afterwards. */
+    /** Stores the remaining bytes of {@code parts}, which are heap buffers and must not change unless it has succeeded. */
     CompletableFuture<Void> putObject(String key, List<ByteBuffer> parts);
 
     /** Reads {@code length} bytes, at least one. An absent object is a failure, and a shorter one can give fewer bytes. */
-    CompletableFuture<ByteBuffer> readRange(String key, long position, int length);
+    default CompletableFuture<ByteBuffer> readRange(String key, long position, int length) {
+        return readRange(key, position, length, null);
+    }
+
+    /** Reads into the start of {@code target}, or into a new array if that is null. A request that has failed can still write to it. */
+    CompletableFuture<ByteBuffer> readRange(String key, long position, int length, byte @Nullable [] target);
 
     /** Returns the size of the object, or -1 if it is absent. */
     CompletableFuture<Long> findObjectSize(String key);

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -106,14 +107,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<ByteBuffer> readRange(String key, long position, int length) {
+    public CompletableFuture<ByteBuffer> readRange(String key, long position, int length, byte @Nullable [] target) {
         String range = "bytes=" + position + "-" + (position + length - 1);
         return submitRequest(
                 readThreads,
                 "GET of key=" + key,
                 () -> client.getObject(
                         request -> request.bucket(bucket).key(key).range(range), (_, body) -> {
-                            byte[] bytes = new byte[length];
+                            byte[] bytes = target == null ? new byte[length] : target;
                             return ByteBuffer.wrap(bytes, 0, body.readNBytes(bytes, 0, length));
                         }));
     }
