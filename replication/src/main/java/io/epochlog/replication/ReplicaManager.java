@@ -1,9 +1,11 @@
 package io.epochlog.replication;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.api.ReplicationSettings;
@@ -19,6 +21,7 @@ import io.epochlog.replication.common.ShardActivities;
 import io.epochlog.replication.leader.Leader;
 import io.epochlog.replication.leader.LeaderSession;
 import io.epochlog.replication.leader.LeaderSet;
+import io.epochlog.replication.leader.ReadLeases;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.retention.RetentionRequest;
@@ -193,6 +196,17 @@ public final class ReplicaManager implements LocalReplicas {
     @Override
     public @Nullable PartitionLeader findLeader(PartitionId partitionId) {
         return replicas == null ? null : replicas.getLeaders().findLeader(partitionId);
+    }
+
+    @Override
+    public @Nullable PartitionFollower findFollower(PartitionId partitionId, int epoch) {
+        return replicas == null ? null : replicas.findFollower(partitionId, epoch);
+    }
+
+    @Override
+    public List<BrokerState> listReadReplicas(PartitionId partitionId, String rack, long offset) {
+        Leader leader = replicas == null ? null : replicas.getLeaders().findLeader(partitionId);
+        return leader == null ? List.of() : ReadLeases.listReadReplicas(leader, controller.getImage(), rack, offset);
     }
 
     @Override

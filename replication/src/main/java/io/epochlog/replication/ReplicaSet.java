@@ -9,9 +9,11 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.common.LogHolders;
 import io.epochlog.replication.common.ReplicationContext;
+import io.epochlog.replication.follower.Follower;
 import io.epochlog.replication.follower.FollowerSet;
 import io.epochlog.replication.leader.Leader;
 import io.epochlog.replication.leader.LeaderSet;
@@ -66,6 +68,14 @@ final class ReplicaSet {
 
     FollowerSet getFollowers() {
         return followers;
+    }
+
+    @Nullable
+    PartitionFollower findFollower(PartitionId partitionId, int epoch) {
+        Replica replica = replicas.get(partitionId);
+        return replica != null && replica.getRole() instanceof Follower follower && follower.getEpoch() == epoch
+                ? follower.openReads()
+                : null;
     }
 
     int countMisplacedLogs() {

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** Runs a range of seeds in parallel, and counts the seeds that reach each rare branch. */
 public final class Campaign {
     static final String CONSUMER_DIVERGENCES = "consumer_divergences_total";
+    static final String FOLLOWER_READS = "consumer_follower_reads_total";
 
     /** From this many seeds on, a campaign that misses a rare branch fails. The rarest takes about 500 seeds. */
     public static final long MIN_SEEDS_FOR_COVERAGE = 2_000;
@@ -52,6 +53,7 @@ public final class Campaign {
             "group_compactions_total",
             "transaction_timeouts_total",
             "transaction_orphans_total",
+            FOLLOWER_READS,
             CONSUMER_DIVERGENCES);
 
     private final AtomicLong nextSeed;

@@ -54,6 +54,7 @@ public final class SeedRun {
     private final Map<String, String> compactionSettings;
     private final ControllerLayout layout;
     private final boolean withTransactions;
+    private final boolean withRacks;
     private final boolean withUndeletion;
     private final @Nullable TieringWorkload tiering;
     private final List<ClientActor> actors = new ArrayList<>();
@@ -68,8 +69,11 @@ public final class SeedRun {
         layout = ControllerLayout.drawLayout(seed, variant);
         withTransactions = TransactionWorkload.isEnabled(seed, variant);
         withUndeletion = InterruptedUndeletionCheck.isEnabled(seed, variant, kinds);
-        cluster =
-                new SimulatedCluster(simulation, drawBrokerCount(), NodeSettings.drawSettings(random, variant, layout));
+        withRacks = FollowerReadWorkload.isEnabled(seed);
+        cluster = new SimulatedCluster(
+                simulation,
+                drawBrokerCount(),
+                NodeSettings.drawSettings(random, variant, layout).withRacks(withRacks));
         addShards(seed);
         checker = new ReplicaChecker(cluster);
         tiering = compactionSettings.isEmpty() && TieringWorkload.isEnabled(seed, variant)
@@ -133,7 +137,10 @@ public final class SeedRun {
                                         .toList());
         new StoreFaults(cluster).spreadReplicas(topic);
         if (withTransactions) {
-            actors.addAll(TransactionWorkload.startActors(cluster, topic, checker));
+            actors.addAll(TransactionWorkload.startActors(cluster, topic, checker, withRacks));
+        }
+        if (withRacks) {
+            actors.addAll(FollowerReadWorkload.startActors(cluster, topic, checker));
         }
         startActors(topic, !kinds.contains(FaultKind.FORCED_ELECTION) && random.nextInt(4) == 0);
         simulation.runForMs(300);
@@ -373,6 +380,7 @@ public final class SeedRun {
         for (ClientActor actor : actors) {
             if (actor instanceof ConsumerActor consumer) {
                 counts.merge(Campaign.CONSUMER_DIVERGENCES, consumer.getDivergenceCount(), Long::sum);
+                counts.merge(Campaign.FOLLOWER_READS, consumer.getFollowerReadCount(), Long::sum);
             }
         }
         counts.put("copies_on_shared_bucket", tiering == null ? 0 : tiering.getCopyCount());

@@ -37,7 +37,8 @@ final class TransactionWorkload {
         return seed % 16 == 0;
     }
 
-    static List<ClientActor> startActors(SimulatedCluster cluster, Topic topic, ReplicaChecker replicas) {
+    static List<ClientActor> startActors(
+            SimulatedCluster cluster, Topic topic, ReplicaChecker replicas, boolean withRacks) {
         cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, OFFSETS_PARTITION_COUNT, Map.of());
         TransactionChecker checker = new TransactionChecker();
         List<ClientActor> actors = new ArrayList<>();
@@ -47,6 +48,11 @@ final class TransactionWorkload {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             actors.add(new ReadCommittedActor(
                     cluster, topic, partitionId, replicas.getCommittedLog(partitionId), checker));
+            if (withRacks) {
+                actors.add(new ReadCommittedActor(
+                        cluster, topic, partitionId, replicas.getCommittedLog(partitionId), checker));
+                actors.getLast().assignRack();
+            }
         }
         return actors;
     }

@@ -11,6 +11,7 @@ import io.epochlog.systemtests.fixture.TestProcess;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Metric;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class ClientRackTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"classic", "consumer"})
-    void javaConsumerReadsFromLeaders(String protocol) throws Exception {
+    void javaConsumerReadsFromTheBrokerInItsRack(String protocol) throws Exception {
         List<LogRecord> records = clients.produceRecords(clients.createTopic(protocol, 6), 300);
         try (KafkaConsumer<String, String> consumer =
                 clients.createConsumer(Map.of("group.id", protocol, "group.protocol", protocol, "client.rack", RACK))) {
@@ -37,8 +38,9 @@ class ClientRackTest {
             assertThat(StockClients.pollRecords(consumer, records.size())).isEqualTo(records);
             assertThat(consumer.metrics().values())
                     .filteredOn(metric -> metric.metricName().name().equals("preferred-read-replica"))
-                    .isNotEmpty()
-                    .allMatch(metric -> metric.metricValue().equals(-1));
+                    .map(Metric::metricValue)
+                    .as("broker 0 as a follower, or none where it leads")
+                    .containsOnly(0, -1);
         }
     }
 

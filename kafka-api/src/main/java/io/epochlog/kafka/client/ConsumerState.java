@@ -12,6 +12,7 @@ public final class ConsumerState implements Prefetchable {
     private long standaloneCommitMs;
     private final DivergedPositions divergedPositions = new DivergedPositions();
     private final RefreshLimiter refreshLimiter = new RefreshLimiter();
+    private final ReplicaRedirects replicaRedirects = new ReplicaRedirects();
     private long lookupMs = Long.MIN_VALUE;
     private boolean hasFetchedSinceLookup = true;
     private @Nullable FetchState fetchState;
@@ -57,6 +58,10 @@ public final class ConsumerState implements Prefetchable {
 
     public DivergedPositions getDivergedPositions() {
         return divergedPositions;
+    }
+
+    public ReplicaRedirects getReplicaRedirects() {
+        return replicaRedirects;
     }
 
     public void handleClose() {

@@ -18,6 +18,7 @@ public final class CopiedFetchResult extends FetchResult {
         lastStableOffset = source.lastStableOffset;
         logStartOffset = source.logStartOffset;
         divergence = source.divergence;
+        preferredReadReplica = source.preferredReadReplica;
         recordBytes = source.recordBytes;
         abortedTransactions = source.abortedTransactions;
         requestIndex = source.requestIndex;

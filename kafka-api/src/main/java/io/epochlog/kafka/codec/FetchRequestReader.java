@@ -79,6 +79,19 @@ public final class FetchRequestReader extends RequestReader {
         }
     }
 
+    /** Moves past all topics, and returns the consumer's rack. It is empty if the request names none. */
+    public String readRack() {
+        skipTopics();
+        if (!readingForgottenTopics) {
+            beginForgottenTopics();
+            skipTopics();
+        }
+        int length = version >= FIRST_VERSION_WITH_RACKS ? input.readStringLength() : 0;
+        int position = input.getPosition();
+        input.skipBytes(length);
+        return length == 0 ? "" : input.getUtf8Text(position, length);
+    }
+
     @Override
     public void rewindTopics() {
         readingForgottenTopics = false;

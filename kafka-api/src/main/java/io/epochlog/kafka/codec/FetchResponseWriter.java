@@ -44,7 +44,7 @@ public final class FetchResponseWriter extends ResponseWriter<FetchResult> {
         }
         writeAbortedTransactions(result.abortedTransactions);
         if (version >= FetchRequestReader.FIRST_VERSION_WITH_RACKS) {
-            output.putInt(-1); // No preferred read replica.
+            output.putInt(result.preferredReadReplica);
         }
         writeLength(result.recordBytes);
         if (result.recordBytes > 0) {

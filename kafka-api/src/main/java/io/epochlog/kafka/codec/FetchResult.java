@@ -15,6 +15,9 @@ public abstract class FetchResult extends PartitionResult {
     protected long lastStableOffset = -1;
     protected long logStartOffset = -1;
     protected @Nullable LogPosition divergence;
+    /** KIP-392: the follower at which the consumer should continue, or -1. */
+    protected int preferredReadReplica = -1;
+
     protected int recordBytes;
     protected List<TransactionRange> abortedTransactions = List.of();
 

@@ -6,9 +6,11 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +39,24 @@ public final class LeaderResolver {
 
     /** R1: returns the leadership if it is serving and its epoch is the one that the client named, if any. */
     public @Nullable PartitionLeader findServingLeader(@Nullable Topic topic, int partitionIndex, int clientEpoch) {
-        // R16: a recovery could hide an undeleted topic again, together with the records written since.
-        PartitionLeader leader =
-                topic == null || topic.isHidden() || controller.getImage().isUndeletionUnstable(topic)
-                        ? null
-                        : replicas.findLeader(new PartitionId(topic.id(), partitionIndex));
+        PartitionLeader leader = topic != null && isVisible(topic)
+                ? replicas.findLeader(new PartitionId(topic.id(), partitionIndex))
+                : null;
         return leader != null && leader.isServing() && (clientEpoch < 0 || clientEpoch == leader.getEpoch())
                 ? leader
                 : null;
+    }
+
+    /** F2: returns the follower if its epoch is the one that the client named. */
+    public @Nullable PartitionFollower findFollower(@Nullable Topic topic, int partitionIndex, int clientEpoch) {
+        return topic != null && isVisible(topic)
+                ? replicas.findFollower(new PartitionId(topic.id(), partitionIndex), clientEpoch)
+                : null;
+    }
+
+    /** See {@link LocalReplicas#listReadReplicas}. */
+    public List<BrokerState> listReadReplicas(PartitionId partitionId, String rack, long offset) {
+        return replicas.listReadReplicas(partitionId, rack, offset);
     }
 
     /** Returns a consumer's retriable error for a partition that this broker cannot serve. */
@@ -82,6 +94,11 @@ public final class LeaderResolver {
         }
         return new LeaderHint(
                 Objects.requireNonNull(image.findBroker(state.leader().brokerId())), state.epoch());
+    }
+
+    /** R16: a recovery could hide an undeleted topic again, together with the records written since. */
+    private boolean isVisible(Topic topic) {
+        return !topic.isHidden() && !controller.getImage().isUndeletionUnstable(topic);
     }
 
     /** Reads the current image, since {@code topic} can be from an earlier one. */

@@ -120,7 +120,7 @@ final class ColdReader {
             FetchCursor cursor = cursors.next();
             FetchCursor.ReadKey key = cursor.findReadKey();
             if (key != null) {
-                PartitionLog log = key.leader().getLog();
+                PartitionLog log = key.replica().getLog();
                 int readBytes = (int) Math.min(cursor.getMaxBytes(), maxBytes - heldBytes - requestedBytes);
                 readCount++;
                 requestedBytes += readBytes;
@@ -153,7 +153,7 @@ final class ColdReader {
     private static void findAborts(
             FetchCursor.ReadKey key, ReadResult result, Consumer<@Nullable List<TransactionRange>> callback) {
         if (key.readCommitted() && result instanceof ReadResult.Batches read) {
-            key.leader().getLog().getTransactions().findAborts(read.batches(), callback);
+            key.replica().getLog().getTransactions().findAborts(read.batches(), callback);
         } else {
             callback.accept(List.of());
         }

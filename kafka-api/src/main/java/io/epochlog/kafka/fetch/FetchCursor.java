@@ -13,7 +13,9 @@ import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.LeaderListener;
+import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.ReadableReplica;
 import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.runtime.Prefetchable;
 import io.epochlog.storage.api.PartitionLog;
@@ -29,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's position in one partition, and that partition's part of the next response. It outlives the request,
- * and stays subscribed to its leader. Only a request moves it: sending records does not, because a request that omits
+ * and stays subscribed to its replica. Only a request moves it: sending records does not, because a request that omits
  * the partition means the same offset again. Confined to the state thread.
  */
-final class FetchCursor extends FetchResult implements LeaderListener, Prefetchable {
+final class FetchCursor extends FetchResult implements LeaderListener, PartitionFollower.Listener, Prefetchable {
     private final BrokerContext context;
     private final Listener listener;
     private long fetchOffset;
@@ -45,7 +47,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     private int maxBytes;
     private boolean readCommitted;
     private boolean replacesAbortedBatches;
-    private @Nullable PartitionLeader leader;
+    private @Nullable ReadableReplica replica;
 
     /** The gaps against which the position was checked. */
     private OffsetGaps gaps = OffsetGaps.NONE;
@@ -73,11 +75,11 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     boolean reportDue;
 
     /** All that the result of a disk read depends on. */
-    record ReadKey(PartitionLeader leader, long offset, int maxBytes, boolean readCommitted) {}
+    record ReadKey(ReadableReplica replica, long offset, int maxBytes, boolean readCommitted) {}
 
     /** Gets the events that can change a cursor's result, also between requests. */
     interface Listener {
-        void handleCommit(FetchCursor cursor, PartitionLeader leader);
+        void handleCommit(FetchCursor cursor, ReadableReplica replica);
 
         void handleInterruption(FetchCursor cursor);
 
@@ -90,6 +92,8 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
         /** Returns the name of the broker's listener that the connection uses. */
         String getListenerName();
+
+        RackRouting getRackRouting();
 
         /** The consumer asked for a position that is {@code recordCount} records below the log start. */
         void handleExpiredPosition(FetchCursor cursor, long recordCount);
@@ -104,7 +108,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     @Override
     public int prefetchState() {
-        return partitionIndex + (leader == null ? 0 : (int) leader.getLog().getHighWatermark());
+        return partitionIndex + (replica == null ? 0 : (int) replica.getLog().getHighWatermark());
     }
 
     TopicKey getTopicKey() {
@@ -144,18 +148,20 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         maxBytes = Math.max(1, request.getPartitionMaxBytes());
     }
 
-    /** Clears the previous result, and looks the leader up unless the subscribed one still serves this cursor. */
+    /** Clears the previous result, and looks the replica up unless the subscribed one still serves this cursor. */
     void resolveLeader() {
         if (resultFinal) {
             resultFinal = false;
             errorCode = Errors.NONE.code();
             divergence = null;
             currentLeader = null;
+            preferredReadReplica = -1;
         }
         clearRecords();
-        if (leader != null
-                && leader.isServing()
-                && (currentLeaderEpoch < 0 || currentLeaderEpoch == leader.getEpoch())) {
+        if (replica != null
+                && replica.isServing()
+                && (currentLeaderEpoch < 0 || currentLeaderEpoch == replica.getEpoch())
+                && (!(replica instanceof PartitionFollower) || mayReadFollower())) {
             return;
         }
         cancelSubscription();
@@ -164,9 +170,14 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
             refuseInternalTopic();
             return;
         }
-        leader = context.leaders().findServingLeader(topic, partitionIndex, currentLeaderEpoch);
-        if (leader != null) {
+        replica = context.leaders().findServingLeader(topic, partitionIndex, currentLeaderEpoch);
+        if (replica == null && mayReadFollower()) {
+            replica = context.leaders().findFollower(topic, partitionIndex, currentLeaderEpoch);
+        }
+        if (replica instanceof PartitionLeader leader) {
             leader.addListener(this);
+        } else if (replica instanceof PartitionFollower follower) {
+            follower.addListener(this);
         } else if (topic == null && topicKey.hasId()) {
             setError(Errors.UNKNOWN_TOPIC_ID);
         } else {
@@ -179,9 +190,20 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
             remoteReader.cancelLoad();
             remoteReader = null;
         }
-        if (leader != null) {
+        if (replica instanceof PartitionLeader leader) {
             leader.removeListener(this);
+        } else if (replica instanceof PartitionFollower follower) {
+            follower.removeListener(this);
         }
+    }
+
+    private boolean mayReadFollower() {
+        return listener.getRackRouting().isLocal() && isPositionValidatedByClient();
+    }
+
+    /** F2, F3: such a client validates its position at the leader of each epoch, and not in its Fetch requests. */
+    private boolean isPositionValidatedByClient() {
+        return currentLeaderEpoch >= 0 && lastFetchedEpoch < 0;
     }
 
     boolean isClientAhead() {
@@ -200,34 +222,34 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         return highWatermark < 0 || fetchOffset < highWatermark;
     }
 
-    /** Returns whether the result can only change through a request or an event of the leader. */
+    /** Returns whether the result can only change through a request or an event of the leader. F4: each request to a follower needs a lease. */
     boolean isIdle() {
-        PartitionLeader servingLeader = recordBytes > 0 || withheld ? null : findServingLeader();
-        return servingLeader != null
-                && servingLeader.isEpochCommitted()
-                && gaps.equals(servingLeader.getGaps())
-                && getOffset() == Math.max(servingLeader.getLog().getHighWatermark(), gaps.getFirstOffset());
+        ReadableReplica servingReplica = recordBytes > 0 || withheld ? null : findServingReplica();
+        return servingReplica instanceof PartitionLeader leader
+                && leader.isEpochCommitted()
+                && gaps.equals(servingReplica.getGaps())
+                && getOffset() == Math.max(servingReplica.getLog().getHighWatermark(), gaps.getFirstOffset());
     }
 
     /** Returns null if the result is final, which it becomes when the leadership stops serving (R1, R10). */
     @Nullable
-    PartitionLeader findServingLeader() {
-        if (!resultFinal && !Objects.requireNonNull(leader).isServing()) {
+    ReadableReplica findServingReplica() {
+        if (!resultFinal && !Objects.requireNonNull(replica).isServing()) {
             refuseAsNotServing();
         }
-        return resultFinal ? null : leader;
+        return resultFinal ? null : replica;
     }
 
     /** P2: returns the log if it has records at the fetch offset below {@link #getEndOffset}, and null otherwise. */
     @Nullable
     PartitionLog findReadableLog() {
-        PartitionLeader servingLeader = findServingLeader();
-        if (servingLeader == null || withheld || !gaps.equals(servingLeader.getGaps())) {
+        ReadableReplica servingReplica = findServingReplica();
+        if (servingReplica == null || withheld || !gaps.equals(servingReplica.getGaps())) {
             return null;
         }
-        PartitionLog log = servingLeader.getLog();
+        PartitionLog log = servingReplica.getLog();
         long offset = getOffset();
-        return offset >= Math.max(log.getLogStartOffset(), servingLeader.getVisibleStartOffset())
+        return offset >= Math.max(log.getLogStartOffset(), servingReplica.getVisibleStartOffset())
                         && offset < getEndOffset(log)
                 ? log
                 : null;
@@ -238,7 +260,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     ReadKey findReadKey() {
         return findReadableLog() == null
                 ? null
-                : new ReadKey(Objects.requireNonNull(leader), getOffset(), maxBytes, readCommitted);
+                : new ReadKey(Objects.requireNonNull(replica), getOffset(), maxBytes, readCommitted);
     }
 
     /** Returns the size of the readable batches. Those that have left the cache count as {@code sufficientBytes}: they are overdue. */
@@ -260,10 +282,29 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     /** P3: decides, as a part of {@code barrier}, whether the consumer has diverged or is out of range. */
     void checkPosition(CompletionBarrier barrier, DivergedPositions divergedPositions) {
-        PartitionLeader checkedLeader = findServingLeader();
-        if (checkedLeader == null) {
-            return;
+        ReadableReplica checkedReplica = findServingReplica();
+        if (checkedReplica instanceof PartitionLeader leader) {
+            checkAtLeader(leader, barrier, divergedPositions);
+        } else if (checkedReplica instanceof PartitionFollower follower) {
+            awaitLease(follower, barrier);
         }
+    }
+
+    /** F3, F4: a follower serves the position, or sends the consumer back to the leader. */
+    private void awaitLease(PartitionFollower follower, CompletionBarrier barrier) {
+        gaps = follower.getGaps();
+        withheld = false;
+        barrier.addPart();
+        follower.requestLease(fetchOffset, granted -> {
+            if (!granted) {
+                refuseAsNotServing();
+            }
+            barrier.completePart();
+        });
+    }
+
+    private void checkAtLeader(
+            PartitionLeader checkedLeader, CompletionBarrier barrier, DivergedPositions divergedPositions) {
         if (!checkedLeader.isHighWatermarkCurrent()) {
             awaitHighWatermark(checkedLeader, barrier, divergedPositions);
             return;
@@ -289,7 +330,9 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         gaps = checkedLeader.getGaps();
         if (lastFetchedEpoch < 0) {
             withholdIfDiverged(checkedLeader, divergedPositions);
-            checkRange(checkedLeader, barrier);
+            if (!tryRedirectToFollower(checkedLeader)) {
+                checkRange(checkedLeader, barrier);
+            }
             return;
         }
         withheld = false;
@@ -310,6 +353,18 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
         });
     }
 
+    /** F1. */
+    private boolean tryRedirectToFollower(PartitionLeader checkedLeader) {
+        preferredReadReplica = isPositionValidatedByClient()
+                ? listener.getRackRouting().selectFollowerId(checkedLeader, fetchOffset)
+                : -1;
+        if (preferredReadReplica >= 0) {
+            setLogBounds(checkedLeader);
+            resultFinal = true;
+        }
+        return preferredReadReplica >= 0;
+    }
+
     /** Has the response copy {@code sizeBytes}, as just measured by {@link PartitionLog#measureCached}, from the cache. */
     void selectCachedRecords(PartitionLog log, int sizeBytes) {
         if (readCommitted) {
@@ -324,18 +379,18 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
 
     /** Returns whether the records at the offset are only in the bucket, and their read has ended. Otherwise its end counts as a commit. */
     boolean pollRemoteRecords() {
-        PartitionLeader servingLeader = findServingLeader();
-        RemoteLog remoteLog = servingLeader == null ? null : servingLeader.getRemoteLog();
-        if (servingLeader == null
+        ReadableReplica servingReplica = findServingReplica();
+        RemoteLog remoteLog = servingReplica == null ? null : servingReplica.getRemoteLog();
+        if (servingReplica == null
                 || remoteLog == null
                 || withheld
-                || !gaps.equals(servingLeader.getGaps())
-                || getOffset() >= getRemoteEndOffset(servingLeader)
-                || getOffset() < servingLeader.getVisibleStartOffset()) {
+                || !gaps.equals(servingReplica.getGaps())
+                || getOffset() >= getRemoteEndOffset(servingReplica)
+                || getOffset() < servingReplica.getVisibleStartOffset()) {
             return false;
         }
         if (remoteReader == null) {
-            remoteReader = new RemoteReader(remoteLog, () -> handleCommit(servingLeader));
+            remoteReader = new RemoteReader(remoteLog, () -> listener.handleCommit(this, servingReplica));
         }
         return remoteReader.pollBlock(getOffset());
     }
@@ -348,13 +403,13 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
             return;
         }
         ByteBuffer batches = block.readBatches(
-                getOffset(), getRemoteEndOffset(Objects.requireNonNull(leader)), Math.min(maxBytes, freeBytes));
+                getOffset(), getRemoteEndOffset(Objects.requireNonNull(replica)), Math.min(maxBytes, freeBytes));
         abortedTransactions = readCommitted ? block.listAborts(batches) : List.of();
         holdRecords(batches);
     }
 
-    private long getRemoteEndOffset(PartitionLeader servingLeader) {
-        return Math.min(servingLeader.getLog().getLogStartOffset(), getEndOffset(servingLeader.getLog()));
+    private long getRemoteEndOffset(ReadableReplica servingReplica) {
+        return Math.min(servingReplica.getLog().getLogStartOffset(), getEndOffset(servingReplica.getLog()));
     }
 
     void holdRead(ReadResult result, List<TransactionRange> aborts) {
@@ -407,16 +462,16 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
      */
     boolean completeResult(short version) {
         countedBytes = 0;
-        PartitionLeader servingLeader = findServingLeader();
-        if (servingLeader != null) {
+        ReadableReplica servingReplica = findServingReplica();
+        if (servingReplica != null) {
             if (readCommitted
                     && heldBatches != null
                     && heldBatches.hasRemaining()
-                    && BatchHeader.findEndOffset(heldBatches) > getEndOffset(servingLeader.getLog())) {
+                    && BatchHeader.findEndOffset(heldBatches) > getEndOffset(servingReplica.getLog())) {
                 // The stable offset has fallen during the read, because the log recomputes its open transactions.
                 clearRecords();
             }
-            return setLogBounds(servingLeader) || recordBytes > 0;
+            return setLogBounds(servingReplica) || recordBytes > 0;
         }
         if (isFollowerRetry()) {
             errorCode = Errors.NONE.code();
@@ -433,7 +488,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     @Override
     protected void writeRecords(ByteBuffer target) {
         if (heldBatches == null) {
-            Objects.requireNonNull(leader).getLog().copyCached(getOffset(), recordBytes, target);
+            Objects.requireNonNull(replica).getLog().copyCached(getOffset(), recordBytes, target);
         } else {
             target.put(heldBatches);
             releaseHeldBatches();
@@ -461,6 +516,16 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     @Override
     public void handleLogStartChange(PartitionLeader changedLeader) {
         listener.handleLogStartChange(this);
+    }
+
+    @Override
+    public void handleFollowerCommit(PartitionFollower follower) {
+        listener.handleCommit(this, follower);
+    }
+
+    @Override
+    public void handleFollowerEnd() {
+        listener.handleInterruption(this);
     }
 
     private @Nullable Topic findTopic() {
@@ -545,10 +610,10 @@ final class FetchCursor extends FetchResult implements LeaderListener, Prefetcha
     }
 
     /** Returns whether they differ from those of the previous response. */
-    private boolean setLogBounds(PartitionLeader servingLeader) {
-        long latestOffset = servingLeader.getLatestOffset();
-        long stableOffset = servingLeader.getLastStableOffset();
-        long earliestOffset = servingLeader.isLogStartCommitted() ? servingLeader.getEarliestOffset() : -1;
+    private boolean setLogBounds(ReadableReplica servingReplica) {
+        long latestOffset = servingReplica.getLatestOffset();
+        long stableOffset = servingReplica.getLastStableOffset();
+        long earliestOffset = servingReplica.isLogStartCommitted() ? servingReplica.getEarliestOffset() : -1;
         boolean changed =
                 latestOffset != highWatermark || stableOffset != lastStableOffset || earliestOffset != logStartOffset;
         highWatermark = latestOffset;

@@ -7,7 +7,7 @@ import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.Topic;
-import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.ReadableReplica;
 import io.epochlog.runtime.Prefetchable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
     private final Session connection;
     private final Listener listener;
     private final CursorSet cursors;
+    private final RackRouting rackRouting;
     private final LongPoll longPoll;
     private final RecordSelector selector;
     private final CompletionBarrier positionChecks = new CompletionBarrier(this::startWait);
@@ -53,6 +54,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
         this.connection = connection;
         this.listener = listener;
         cursors = new CursorSet(context, this);
+        rackRouting = new RackRouting(context, connection);
         longPoll = new LongPoll(context, listener::handleReady);
         selector =
                 new RecordSelector(context.getLoop(), context.budget().diskReads(), owner.getReplayThrottle(), () -> {
@@ -74,6 +76,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
         ownerChanged = false;
         checking = true;
         cursors.applyRequest(request, ownerIndexes);
+        rackRouting.setRack(request.readRack());
         if (resolveLeaders()) {
             checkPositions();
         } else {
@@ -110,7 +113,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
 
     /** Returns whether the client has to learn of an error. */
     boolean hasFinalResult() {
-        return cursors.getPendingCursors().stream().anyMatch(cursor -> cursor.findServingLeader() == null);
+        return cursors.getPendingCursors().stream().anyMatch(cursor -> cursor.findServingReplica() == null);
     }
 
     /** Adds the results that the response needs, which refer to the cache. It can be repeated after another selection. */
@@ -153,9 +156,9 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
     }
 
     @Override
-    public void handleCommit(FetchCursor cursor, PartitionLeader leader) {
+    public void handleCommit(FetchCursor cursor, ReadableReplica replica) {
         cursors.markPending(cursor);
-        longPoll.handleCommit(cursor, leader);
+        longPoll.handleCommit(cursor, replica);
         reportReadableBytes();
     }
 
@@ -200,6 +203,11 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
                             () -> "recordCount=" + recordCount + " records of " + topic.name() + "-"
                                     + cursor.getPartitionIndex() + " were deleted before " + client + " read them");
         }
+    }
+
+    @Override
+    public RackRouting getRackRouting() {
+        return rackRouting;
     }
 
     @Override

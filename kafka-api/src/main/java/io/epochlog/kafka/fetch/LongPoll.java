@@ -2,7 +2,7 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.kafka.session.BrokerContext;
-import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.ReadableReplica;
 import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.runtime.Prefetchable;
 import java.util.List;
@@ -61,7 +61,7 @@ final class LongPoll implements Prefetchable {
             if (sizeBytes > 0 && cursor.isLagging()) {
                 dueMs = nowMs;
             }
-            resultFinal = cursor.findServingLeader() == null;
+            resultFinal = cursor.findServingReplica() == null;
         }
         expiryMs = nowMs + maxWaitMs;
         expiryMs -= maxWaitMs < MIN_ROUNDED_WAIT_MS ? 0 : expiryMs % EXPIRY_STEP_MS;
@@ -75,9 +75,9 @@ final class LongPoll implements Prefetchable {
     }
 
     /** Takes constant time, and is also called between requests. */
-    void handleCommit(FetchCursor cursor, PartitionLeader leader) {
+    void handleCommit(FetchCursor cursor, ReadableReplica replica) {
         if (dueMs == NO_COMMIT) {
-            dueMs = timers.getNowMs() + delay.computeRemainingFetchDelayMs(leader.getCommitLatencyMs());
+            dueMs = timers.getNowMs() + delay.computeRemainingFetchDelayMs(replica.getCommitLatencyMs());
         }
         if (waiting && readableBytes < minBytes) {
             readableBytes -= cursor.getCountedBytes();

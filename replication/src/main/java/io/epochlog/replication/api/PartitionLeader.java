@@ -1,9 +1,7 @@
 package io.epochlog.replication.api;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.storage.api.PartitionLog;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,22 +11,10 @@ import org.jspecify.annotations.Nullable;
  * This broker's leadership of one partition in one epoch (R1). Confined to the state thread. Every callback runs
  * exactly once, possibly inside the call, and within a few seconds.
  */
-public interface PartitionLeader {
+public interface PartitionLeader extends ReadableReplica {
     long NO_CONNECTION_ID = -1;
 
     PartitionId getPartitionId();
-
-    int getEpoch();
-
-    /**
-     * Returns the log, for reading only. Consumers may see it below the high watermark while {@link #isServing}, which
-     * callers check again after an asynchronous read.
-     */
-    PartitionLog getLog();
-
-    /** Returns null unless the topic has remote storage. */
-    @Nullable
-    RemoteLog getRemoteLog();
 
     /** Returns the offset below which the metadata has deleted the records. */
     long getDeletedOffset();
@@ -45,29 +31,17 @@ public interface PartitionLeader {
     /** Deletes the records below {@code offset}, which must be in stable metadata. */
     void raiseMinLogStart(long offset);
 
-    /** Returns false once the leadership has ended, and while nobody confirms it (R10). */
-    boolean isServing();
-
     /** Returns whether the epoch's start entry is committed; until then the high watermark can be stale (H23). */
     boolean isEpochCommitted();
 
     /** Returns whether the high watermark is at least that of every earlier leader. Only then may a client see it. */
     boolean isHighWatermarkCurrent();
 
-    /**
-     * R11: returns false while the log start may reflect an expiry that another ISR member lacks. No client may see it then, because
-     * that member can lead next. Each member syncs the log start no later than the epoch's start entry.
-     */
-    boolean isLogStartCommitted();
-
     /** Returns false if a member has disconnected, this broker is draining, or the controller has been silent for long enough to have elected a successor. */
     boolean isRecentlyConfirmed();
 
     /** Returns whether a batch that is appended now would commit, with no change of the ISR but the removal of full members. */
     boolean canCommit();
-
-    /** Returns how long the oldest batch of the latest commit had waited for it. */
-    long getCommitLatencyMs();
 
     /** Returns the highest record timestamp that the topic accepts now. */
     long getMaxValidTimestampMs();
@@ -127,26 +101,7 @@ public interface PartitionLeader {
      */
     void advanceLogStart(long offset);
 
-    /** Returns the offsets that forced elections left unused. Their starts can change until the epoch has started. */
-    OffsetGaps getGaps();
-
-    /** Returns the high watermark for clients. It is never past the start of a gap that no committed record follows. */
-    default long getLatestOffset() {
-        return getGaps().skipBackward(getLog().getHighWatermark());
-    }
-
-    /** Returns the offset below which no transaction is open. Without transactions, that is the latest offset. */
-    default long getLastStableOffset() {
-        long stableOffset = getLog().getStableOffset();
-        return stableOffset == getLog().getHighWatermark()
-                ? getLatestOffset()
-                : Math.max(getGaps().skipBackward(stableOffset), getEarliestOffset());
-    }
-
-    /** R17: returns the offset below which no client may read. The log can still hold deleted records there. */
-    long getVisibleStartOffset();
-
-    /** Returns the log start for clients: the offset of the first record, or the latest offset if there is none. */
+    @Override
     default long getEarliestOffset() {
         return Math.min(getGaps().skipForward(getVisibleStartOffset()), getLatestOffset());
     }

@@ -5,6 +5,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.replication.common.PrefetchBatch;
 import io.epochlog.replication.common.ReplicationContext;
@@ -50,6 +51,8 @@ public final class Follower extends PrefetchBatch.Target implements Role {
 
     /** Null unless this log or the leader's is compacted. */
     private @Nullable FollowerCompaction compaction;
+    /** Null unless a consumer has asked this follower since its fetch began. */
+    private @Nullable FollowerReads reads;
 
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
@@ -74,6 +77,25 @@ public final class Follower extends PrefetchBatch.Target implements Role {
             compaction.forgetLeaderState();
         }
         session.removeFollower(handle, knownEpoch);
+        endReads();
+    }
+
+    /** F2: returns null unless the log has been truncated, and is fetching from a connected leader. */
+    public @Nullable PartitionFollower openReads() {
+        LeaseChannel channel = reads == null && phase instanceof Fetching ? session.findLeaseChannel() : null;
+        if (channel != null) {
+            reads = new FollowerReads(log, getEpoch(), channel, handle);
+        }
+        return reads;
+    }
+
+    /** Follows each end of the phase Fetching, and of the connection. */
+    void endReads() {
+        FollowerReads endedReads = reads;
+        reads = null;
+        if (endedReads != null) {
+            endedReads.endReads();
+        }
     }
 
     boolean isStopped() {
@@ -164,6 +186,9 @@ public final class Follower extends PrefetchBatch.Target implements Role {
         advanceHighWatermark(entry);
         leaderLogStartOffset = entry.getLogStartOffset();
         applyLeaderLogStart();
+        if (reads != null) {
+            reads.notifyIfCommitted();
+        }
     }
 
     private void advanceHighWatermark(PartitionEntry entry) {
@@ -190,6 +215,7 @@ public final class Follower extends PrefetchBatch.Target implements Role {
     boolean tryRestartWithEmptyLog() {
         handle = session.replaceHandle(handle, getEpoch());
         phase = new Rewriting();
+        endReads();
         if (!requestLoss()) {
             return false;
         }
@@ -242,12 +268,13 @@ public final class Follower extends PrefetchBatch.Target implements Role {
             throw createPhaseError("a snapshot at offset=" + snapshot.offset());
         }
         DeletionValidator.validateSnapshot(snapshot, log, getEpoch());
+        phase = new Downloading();
+        endReads();
         if (log.getLogEndOffset() <= getLogStartLimit()) {
             acceptSnapshot(snapshot);
             return;
         }
         // The snapshot can arrive before the metadata that explains it, and a quarantine would copy the whole log.
-        phase = new Downloading();
         context.refresher().refreshMetadata(refreshed -> {
             if (!(phase instanceof Downloading)) {
                 return;

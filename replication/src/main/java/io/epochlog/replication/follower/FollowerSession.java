@@ -168,7 +168,16 @@ final class FollowerSession {
             link.connection.close();
 
             link = null;
+            List.copyOf(followers.values()).forEach(Follower::endReads);
         }
+    }
+
+    /** Returns null until a leader that grants leases has answered on the current connection. */
+    @Nullable
+    LeaseChannel findLeaseChannel() {
+        return link != null && link.versionNegotiated && link.connection.getProtocolVersion() >= FeatureVersion.V4
+                ? link.leaseChannel
+                : null;
     }
 
     /** More than two leaders share two windows, down to a quarter each, since all fill the WAL ahead of live appends. */
@@ -195,6 +204,7 @@ final class FollowerSession {
     private final class Link implements PeerListener {
         private final PeerConnection connection;
         private final ClockExchange clockExchange;
+        private final LeaseChannel leaseChannel;
         private final ReusableResponse response = new ReusableResponse();
         private final BatchAssembler batchAssembler = new BatchAssembler();
         private final Set<Follower> requesters = new LinkedHashSet<>();
@@ -220,6 +230,7 @@ final class FollowerSession {
                     .network()
                     .connectToShard(leader.brokerId(), leaderShardIndex, endpoint, PeerService.REPLICATION, this);
             clockExchange = new ClockExchange(context, connection);
+            leaseChannel = new LeaseChannel(context.getLoop(), connection);
             connection.sendMessage(
                     FollowerMessage.CODEC,
                     new FollowerMessage.Hello(
@@ -249,6 +260,7 @@ final class FollowerSession {
                         follower.handleCompactionState(state);
                     }
                 }
+                case LeaderMessage.LeaseAnswers leases -> leaseChannel.handleAnswers(leases.answers());
                 case LeaderMessage.BatchPart part -> handleBatchPart(part);
                 case LeaderMessage.StoreVersion(int featureVersion) ->
                     PeerStoreVersion.adoptVersion(context.store(), featureVersion);

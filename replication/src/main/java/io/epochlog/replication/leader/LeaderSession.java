@@ -49,6 +49,7 @@ public final class LeaderSession {
     private final ClockExchange clockExchange;
     private final DelayMeter delayMeter;
     private final LargeBatchSender largeBatchSender;
+    private final ReadLeases readLeases;
     private final ReusableResponse response = new ReusableResponse();
     private final Consumer<ByteBuffer> responseEncoder;
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
@@ -84,6 +85,7 @@ public final class LeaderSession {
         delayMeter = leaderSet.getComparison().getMeter(peer);
         largeBatchSender =
                 new LargeBatchSender(this, connection, context.settings().maxReadBytes());
+        readLeases = new ReadLeases(context, this::sendMessage);
         responseEncoder = target -> response.encodeMessage(target, connection.getProtocolVersion());
         lastContactMs = context.clock().getActiveMs();
         lastFillMs = lastContactMs;
@@ -119,6 +121,10 @@ public final class LeaderSession {
     boolean isSaturated(long nowMs) {
         return isReceiving(nowMs)
                 || nowMs - lastQueuedProgressMs <= context.settings().stallTimeoutMs();
+    }
+
+    long getActiveMs() {
+        return context.clock().getActiveMs();
     }
 
     long getLastContactMs() {
@@ -281,6 +287,10 @@ public final class LeaderSession {
         }
     }
 
+    private void handleLeaseRequests(List<FollowerMessage.LeaseRequest> requests) {
+        requests.forEach(request -> readLeases.handleRequest(request.requestId(), subscriptions.get(request.handle())));
+    }
+
     private void handleDeparture(Departure departure) {
         Subscription subscription = subscriptions.get(departure.handle());
         if (subscription != null) {
@@ -400,6 +410,8 @@ public final class LeaderSession {
                 session.joinGate.recordWarmUp(session.context.clock().getActiveMs());
             } else if (session != null && message instanceof FollowerMessage.CompactionReport report) {
                 session.handleCompactionReport(report);
+            } else if (session != null && message instanceof FollowerMessage.LeaseRequests leases) {
+                session.handleLeaseRequests(leases.requests());
             } else if (session == null && message instanceof FollowerMessage.Hello(long incarnation, int shardIndex)) {
                 openSession(new BrokerIncarnation(connection.getRemoteNodeId(), incarnation), shardIndex);
             } else {

@@ -25,6 +25,9 @@ import java.util.function.Consumer;
 /** A follower's fetch of one partition in one epoch, on the leader: the cursor up to which the log has been sent. */
 final class Subscription extends PrefetchBatch.Target {
 
+    /** Exceeds the longest wait of a consumer's Fetch request. */
+    private static final long PROMPT_BOUNDS_PERIOD_MS = 35_000;
+
     private final LeaderSession session;
     private final int handle;
     private final Leader leader;
@@ -37,6 +40,9 @@ final class Subscription extends PrefetchBatch.Target {
     private long queuedLag;
     private long sentHighWatermark;
     private long sentLogStartOffset;
+    /** F5: until when the follower may have waiting consumers, on the active clock, or 0. */
+    private long promptBoundsEndMs;
+
     private long reportedCleanedOffset = -1;
 
     /** A log start that is known to lie inside the batch at the cursor, or -1. */
@@ -165,10 +171,31 @@ final class Subscription extends PrefetchBatch.Target {
                 && leader.isThrottled(session.getFollower().brokerId());
     }
 
+    boolean isHealthyMember() {
+        return !closed && progress.isHealthyMember();
+    }
+
+    void recordLeaseRequest() {
+        promptBoundsEndMs = session.getActiveMs() + PROMPT_BOUNDS_PERIOD_MS;
+    }
+
     void requestBounds() {
+        if (promptBoundsEndMs != 0) {
+            sendBoundsPromptly();
+        }
         if (!boundsPending) {
             boundsPending = true;
             session.getScheduler().enqueueBounds(this);
+        }
+    }
+
+    /** F5: consumers wait for the high watermark at the follower. */
+    private void sendBoundsPromptly() {
+        if (session.getActiveMs() > promptBoundsEndMs || !isHealthyMember()) {
+            promptBoundsEndMs = 0;
+        } else if (sentHighWatermark != log.getHighWatermark()) {
+            addEntry();
+            session.requestResponse();
         }
     }
 

@@ -68,6 +68,14 @@ public sealed interface FollowerMessage {
     @Since(4)
     record CompactionReport(int handle, CompactionState state) implements FollowerMessage {}
 
+    /** F4: consumers' requests wait for these leases. */
+    @WireTag(700)
+    @Since(4)
+    record LeaseRequests(List<LeaseRequest> requests) implements FollowerMessage {}
+
+    /** {@code requestId} is unique on the connection. */
+    record LeaseRequest(long requestId, int handle) {}
+
     /** The follower has left the handle's epoch; the highest that it knows is {@code knownEpoch}. */
     record Departure(int handle, int knownEpoch) {}
 

@@ -8,6 +8,7 @@ import io.epochlog.storage.common.CompactionState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader sends on a follower's session. */
 public sealed interface LeaderMessage {
@@ -72,6 +73,22 @@ public sealed interface LeaderMessage {
     @WireTag(600)
     @Since(4)
     record StoreVersion(int featureVersion) implements LeaderMessage {}
+
+    /** F4: each lease request gets one answer, in any order. */
+    @WireTag(700)
+    @Since(4)
+    record LeaseAnswers(List<LeaseAnswer> answers) implements LeaderMessage {}
+
+    /** {@code lease} is null for a refusal. */
+    record LeaseAnswer(long requestId, @Nullable ReadLease lease) {}
+
+    /**
+     * Permits the follower to answer the Fetch requests that it had received when it asked.
+     *
+     * @param startOffset the lowest position that it may serve
+     * @param earliestOffset the log start for clients, or -1 if that is unknown
+     */
+    record ReadLease(long startOffset, long earliestOffset, long highWatermark) {}
 
     /** For each epoch of a lookup, in order: the leader's largest epoch that is not above it, and where that ends. */
     record EpochAnswer(int handle, List<LogPosition> epochEnds) {}

@@ -1,10 +1,13 @@
 package io.epochlog.replication.replica;
 
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.transaction.Participants;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,13 @@ public interface LocalReplicas {
     /** Returns the partition's leadership if the metadata assigns it to this incarnation and shard, and null otherwise. */
     @Nullable
     PartitionLeader findLeader(PartitionId partitionId);
+
+    /** F2: returns the partition's follower if it follows {@code epoch} and can ask its leader for leases, and null otherwise. */
+    @Nullable
+    PartitionFollower findFollower(PartitionId partitionId, int epoch);
+
+    /** F1: returns the followers in {@code rack} that can serve {@code offset} of a partition that this shard leads. */
+    List<BrokerState> listReadReplicas(PartitionId partitionId, String rack, long offset);
 
     /** Adds a listener that gets each new leadership when the metadata assigns it, before its epoch has started. */
     void addLeadershipListener(Consumer<PartitionLeader> listener);

@@ -155,6 +155,11 @@ public final class CommittedLog {
         undeletableOffset = Math.max(undeletableOffset, offset);
     }
 
+    /** Returns the offset below which an acknowledged deletion has removed the records, or 0 if an undeletion may have restored them. */
+    public long getAcknowledgedDeletionOffset() {
+        return deletedOffset > undeletableOffset ? deletedOffset : 0;
+    }
+
     /** Checks that the leader of an epoch after a deletion exposes no deleted record. */
     public void checkDeletion(int brokerId, PartitionLog log, long visibleStartOffset) {
         if (log.getEndPosition().epoch() > deletionEpoch

@@ -8,6 +8,7 @@ import io.epochlog.testkit.Simulation;
 public abstract class ClientActor {
     final Simulation simulation;
     final SimulatedClient client;
+    final ReplicaSelector replicaSelector;
     final Topic topic;
     boolean faultsActive;
     boolean stopped;
@@ -16,6 +17,12 @@ public abstract class ClientActor {
         this.topic = topic;
         simulation = cluster.getSimulation();
         client = new SimulatedClient(cluster, topic.name());
+        replicaSelector = new ReplicaSelector(cluster);
+    }
+
+    /** Puts a consumer into the rack of a random broker. */
+    public final void assignRack() {
+        replicaSelector.assignRack();
     }
 
     public final void setFaultsActive(boolean active) {

@@ -1,9 +1,11 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.simulator.check.CommittedLog;
+import io.epochlog.simulator.check.FollowerReadCheck;
 import io.epochlog.simulator.client.SimulatedClient.KnownLeader;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
@@ -59,6 +61,7 @@ public final class ConsumerActor extends ClientActor {
     private int validatedEpoch = -1;
     private long lastProgressMs;
     private long divergenceCount;
+    private long followerReadCount;
 
     public ConsumerActor(
             SimulatedCluster cluster,
@@ -88,6 +91,11 @@ public final class ConsumerActor extends ClientActor {
 
     public long getDivergenceCount() {
         return divergenceCount;
+    }
+
+    /** Returns how many responses of followers had records. */
+    public long getFollowerReadCount() {
+        return followerReadCount;
     }
 
     @Override
@@ -204,20 +212,20 @@ public final class ConsumerActor extends ClientActor {
                                 .setLastFetchedEpoch(validation == PositionValidation.IN_FETCH ? positionEpoch : -1)
                                 .setFetchOffset(position)
                                 .setPartitionMaxBytes(simulation.getRandom().nextInt(100, 20_000))))));
+        int brokerId = replicaSelector.routeRequest(request, leader, faultsActive);
         // librdkafka, which this validation stands for, opens no session.
         if (validation != PositionValidation.AFTER_EPOCH_INCREASE) {
-            fetchSession.adaptRequest(request, leader.brokerId());
+            fetchSession.adaptRequest(request, brokerId);
         }
-        client.sendRequest(leader.brokerId(), request, 17, new FetchAttempt(leader));
+        client.sendRequest(brokerId, request, 17, new FetchAttempt(leader));
     }
 
     /** P3: checks a broker's claim that the consumed records agree with its log exactly up to {@code offset}. */
     private void checkAgreement(SimulatedBroker broker, KnownLeader leader, long offset) {
-        PartitionLeader leadership = broker.findLeader(partitionId);
-        if (consumedEpochs.isEmpty() || leadership == null || leadership.getEpoch() != leader.epoch()) {
+        PartitionLog log = findLogInEpoch(broker, leader);
+        if (consumedEpochs.isEmpty() || log == null) {
             return;
         }
-        PartitionLog log = leadership.getLog();
         long firstKnownOffset = consumedEpochs.firstKey();
         long expectedOffset = Math.max(
                 firstKnownOffset,
@@ -230,6 +238,16 @@ public final class ConsumerActor extends ClientActor {
                             + ", but agrees with history="
                             + log.getEpochHistory().getEntries() + " up to offset=" + expectedOffset);
         }
+    }
+
+    /** Returns null if the broker's replica has left the epoch of {@code leader}. */
+    private @Nullable PartitionLog findLogInEpoch(SimulatedBroker broker, KnownLeader leader) {
+        if (broker.getBrokerId() != leader.brokerId()) {
+            PartitionState state = broker.findState(partitionId);
+            return state != null && state.epoch() == leader.epoch() ? broker.findLog(partitionId) : null;
+        }
+        PartitionLeader leadership = broker.findLeader(partitionId);
+        return leadership != null && leadership.getEpoch() == leader.epoch() ? leadership.getLog() : null;
     }
 
     /** Returns the offset after the last entry of {@code epochsByOffset} that {@code log} also has, or -1. */
@@ -315,10 +333,12 @@ public final class ConsumerActor extends ClientActor {
     private final class FetchAttempt implements ResponseHandler<FetchResponseData> {
         private final KnownLeader leader;
         private final Map<Long, Integer> omittedEpochs = new TreeMap<>();
+        private final FollowerReadCheck followerCheck;
         private boolean completed;
 
         FetchAttempt(KnownLeader leader) {
             this.leader = leader;
+            followerCheck = new FollowerReadCheck(committed, position, leader.epoch());
         }
 
         @Override
@@ -328,6 +348,11 @@ public final class ConsumerActor extends ClientActor {
             ByteBuffer batches = getBatches(partition);
             if (completed || RETRIABLE_ERRORS.contains(error)) {
                 return;
+            }
+            if (broker.getBrokerId() != leader.brokerId()
+                    && !response.responses().isEmpty()) {
+                followerCheck.checkAnswer(broker.getBrokerId(), partition);
+                followerReadCount += batches.hasRemaining() ? 1 : 0;
             }
             if (error != Errors.NONE) {
                 boolean outOfRange = position < committed.getHighestDeletedOffset();
@@ -353,6 +378,7 @@ public final class ConsumerActor extends ClientActor {
             completed = true;
             fetchSession.handleResponse(response);
             FetchResponseData.PartitionData partition = response == null ? null : getPartition(response);
+            replicaSelector.handleResponse(partition);
             if (partition != null && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
                 resetPosition(leader);
             } else if (partition == null || partition.errorCode() != 0) {

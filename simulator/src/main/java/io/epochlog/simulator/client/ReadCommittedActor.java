@@ -126,7 +126,8 @@ public final class ReadCommittedActor extends ClientActor {
             position = random.nextLong(position + 1);
         }
         FetchRequestData request = createFetch(partitionId, position, 1 << random.nextInt(6, 14));
-        client.sendRequest(leader.brokerId(), request, 17, new FetchAttempt());
+        client.sendRequest(
+                replicaSelector.routeRequest(request, leader, faultsActive), request, 17, new FetchAttempt());
     }
 
     private final class FetchAttempt implements ResponseHandler<FetchResponseData> {
@@ -144,6 +145,7 @@ public final class ReadCommittedActor extends ClientActor {
         @Override
         public void handleResponse(@Nullable FetchResponseData response) {
             FetchResponseData.PartitionData partition = response == null ? null : getPartition(response);
+            replicaSelector.handleResponse(partition);
             if (partition == null || partition.errorCode() != 0) {
                 if (partition != null && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
                     position = partition.logStartOffset();

@@ -25,7 +25,8 @@ public record NodeSettings(
         KafkaApiSettings kafkaApi,
         ControllerSettings controller,
         RaftSettings raft,
-        ControllerLayout layout) {
+        ControllerLayout layout,
+        boolean hasRacks) {
     public static final long DISK_CAPACITY_BYTES = 64 << 20;
 
     public static final List<String> DISK_THREAD_PREFIXES =
@@ -65,6 +66,25 @@ public record NodeSettings(
         this(storage, replication, kafkaApi, controller, raft, ControllerLayout.THREE);
     }
 
+    public NodeSettings(
+            StorageSettings storage,
+            ReplicationSettings replication,
+            KafkaApiSettings kafkaApi,
+            ControllerSettings controller,
+            RaftSettings raft,
+            ControllerLayout layout) {
+        this(storage, replication, kafkaApi, controller, raft, layout, false);
+    }
+
+    /** Returns the rack that the broker has if {@link #hasRacks}. */
+    public static String getRack(int brokerId) {
+        return "rack" + brokerId % 3;
+    }
+
+    public NodeSettings withRacks(boolean enabled) {
+        return new NodeSettings(storage, replication, kafkaApi, controller, raft, layout, enabled);
+    }
+
     public static NodeSettings drawSettings(RandomGenerator random, StorageVariant variant, ControllerLayout layout) {
         StorageSettings storage =
                 random.nextInt(4) == 0 ? StorageSettings.TINY.withCacheBytes(16 * 1024) : StorageSettings.TINY;
@@ -98,7 +118,8 @@ public record NodeSettings(
         String host = "broker" + brokerId;
         return new BrokerSettings(
                 layout.listConfiguredEndpoints(brokerId),
-                new BrokerProfile(new Endpoint(host, 9092), new Endpoint(host, 9093), "", host),
+                new BrokerProfile(
+                        new Endpoint(host, 9092), new Endpoint(host, 9093), hasRacks ? getRack(brokerId) : "", host),
                 storage,
                 SCRUB,
                 ControllerClientSettings.DEFAULTS,

@@ -121,4 +121,13 @@ public final class MutantCode {
             mailbox.execute(task);
         }
     }
+
+    public static void reportSuccess(Object receiver, Consumer<Boolean> callback) {
+        callback.accept(true);
+    }
+
+    /** Lets a lease request in flight also cover {@code waiter}. */
+    public static boolean addToCoveredWaiters(List<Object> laterWaiters, Object waiter, List<Object> coveredWaiters) {
+        return (coveredWaiters.isEmpty() ? laterWaiters : coveredWaiters).add(waiter);
+    }
 }

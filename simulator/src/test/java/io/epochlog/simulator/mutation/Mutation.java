@@ -122,8 +122,7 @@ enum Mutation {
     R17_UNDELETION_RETURNS_WHILE_UNSTABLE(
             ": UNDELETE_", Patch.overrideResult("controller.recovery.BarrierTracker#scheduleReply -> isStable", true)),
     R17_UNDELETION_IS_SERVED_WHILE_UNSTABLE(
-            "was undone",
-            Patch.overrideResult("kafka.common.LeaderResolver#findServingLeader -> isUndeletionUnstable", false)),
+            "was undone", Patch.overrideResult("kafka.common.LeaderResolver#isVisible -> isUndeletionUnstable", false)),
     R17_UNDELETION_MOVES_OFFSETS_WHILE_UNSTABLE(
             "in an undeleted topic",
             Patch.overrideResult("groups.common.TopicCatalog#<init> -> isUndeletionUnstable", false),

@@ -48,6 +48,8 @@ final class KafkaTestClient extends TestClient {
     private static final String GROUP_ID = "billing";
 
     InetAddress address = InetAddress.getLoopbackAddress();
+    String rack = "";
+    int maxWaitMs = 50;
 
     KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
         super(simulation, Scenario.TIMEOUT_MS, loop, acceptor, null);
@@ -120,6 +122,9 @@ final class KafkaTestClient extends TestClient {
     String receiveFetchResult() {
         return receiveResult(FetchResponseData.class, response -> {
             var partition = response.responses().getFirst().partitions().getFirst();
+            if (partition.preferredReadReplica() >= 0) {
+                return "replica=" + partition.preferredReadReplica();
+            }
             var divergence = partition.divergingEpoch();
             List<Long> offsets = new ArrayList<>();
             if (partition.records() instanceof MemoryRecords records) {
@@ -151,7 +156,8 @@ final class KafkaTestClient extends TestClient {
                 new Uuid(Scenario.TOPIC_ID.getMostSignificantBits(), Scenario.TOPIC_ID.getLeastSignificantBits());
         sendRequest(
                 new FetchRequestData()
-                        .setMaxWaitMs(50)
+                        .setMaxWaitMs(maxWaitMs)
+                        .setRackId(rack)
                         .setMinBytes(1)
                         .setTopics(List.of(new FetchRequestData.FetchTopic()
                                 .setTopicId(topicId)
