@@ -146,7 +146,7 @@ Further campaigns ran while those were fixed. None had a loss, a duplicate or a 
 | Change | Effect |
 |---|---|
 | A scenario detects the stale commit of a pointer | Its first detection was near the 450th seed of a budget of 1,000, and took 154 s |
-| Only the scenario detects ignored claims of a bucket | Its first detection was the 799th seed, of 2,377 for all mutations |
+| The mutation that ignores a bucket's claims accepts the checker that fires first | Its first detection was the 799th seed, of 2,377 for all mutations. Removing it was the first remedy, but its expected text had only filtered out earlier detections |
 | Threads take different mutations (`DetectionSearch`) | 0.21 s per needed seed, from about 0.34 s; one run each, under different load |
 | `UndeleteFault` lists no disks after each step | It had 8% of a campaign's samples; the gain was not measured. The rest of the profile is flat |
 
