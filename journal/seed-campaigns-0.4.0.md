@@ -131,11 +131,13 @@ Further campaigns ran while those were fixed. None had a loss, a duplicate or a 
 | 34cad19d | About 10,500 from 720000000 | 720002264 and 720008848: `INVALID_RECORD` of a transaction. 720005889: the restored broker. 720000904: below |
 | With the open transactions in snapshots | 10,586 from 76000000, most with transactions and compaction | None |
 | bd0bd211 | 6,926 from 730000000 | 730005356 exceeded two minutes of real time on a saturated machine, and passes alone |
+| 11b6d02b | 3,658 from 740000000 | 740003155: below |
 
 | Seed (build) | Symptom | Diagnosis |
 |---|---|---|
 | 720000904 (34cad19d) | A new, empty partition stays offline after a recovery | [Two flagged logs](bug-two-lost-logs-after-recovery.md), the known wait. One disk was lost. The other store was new to the controllers, and its broker stopped before the flag was cleared |
 | 740003155 (11b6d02b) | A consumer stops at a damaged batch, and a replica cannot catch up | A chunk had two batches. One replica had two flipped bits in the first, the other in the leader epoch of the second, and the third lacked both. The intact first batch needs its neighbor's repaired copy as evidence, and that comparison included the leader epoch. It no longer does (`RangeRepairTest`), and the seed passes on that build |
+| 750002324 (0f5e539c) | The upgrade is not finalized | **In the simulator.** The set-up of a partial failure sent one request, which was rightly refused while a stopped proxy still cut off a controller. It now repeats it within the same limit, and the seed passes on that build |
 | 75900629 (164cf42a) | A partition stays offline | The operator forced the election of a replica whose files were lost, and the others emptied their logs to follow it. It needs another forced election, which the simulated operator withholds because no log is complete |
 | 75900461 (164cf42a) | No active controller after a restore of all | **In the simulator.** The Raft leader asked for `cluster recover`, and the simulated operator read only the controller's own requests. It now reads both, and the seed passes on that build |
 

@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.PromiseViolation;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Gives a healthy cluster one fault that stops no node, and requires progress while the fault lasts. */
 final class PartialFailureCheck {
+    private static final long FINALIZATION_RETRY_DELAY_MS = 500;
     private static final long SETUP_TIMEOUT_MS = 20_000;
     private static final long EXCLUSION_TIMEOUT_MS = 10_000;
     private static final int SLOW_LINK_BYTES_PER_SECOND = 12_000;
@@ -122,12 +124,21 @@ final class PartialFailureCheck {
     /** A recovered cluster creates no topic until its upgrade is finalized. */
     private void finalizeUpgradeAfterRecovery() {
         if (cluster.getImage().getGeneration() > 0 && cluster.getImage().getFeatureVersion() < FeatureVersion.V4) {
-            cluster.sendRequest(0, new ControllerRequest.FinalizeUpgrade(), _ -> {});
+            requestFinalization();
             requireWithin(
                     SETUP_TIMEOUT_MS,
                     "the upgrade is finalized",
                     () -> cluster.getImage().getFeatureVersion() >= FeatureVersion.V4 && cluster.isHealthy());
         }
+    }
+
+    /** The request is refused while a controller is unreachable, and a stopped proxy can outlast the other faults. */
+    private void requestFinalization() {
+        cluster.sendRequest(0, new ControllerRequest.FinalizeUpgrade(), reply -> {
+            if (reply instanceof ControllerReply.Failure) {
+                simulation.scheduleMs(FINALIZATION_RETRY_DELAY_MS, this::requestFinalization);
+            }
+        });
     }
 
     private void checkSlowLink() {
