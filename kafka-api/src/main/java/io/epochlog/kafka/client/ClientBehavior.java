@@ -35,6 +35,8 @@ public enum ClientBehavior {
     SENDS_CHANGES_SYNCHRONOUSLY,
     /** Sends every open batch while {@code buffer.memory} is exhausted, and obeys {@code throttle_time_ms}. */
     SKIPS_LINGER_WITHOUT_BUFFERS,
+    /** Can send a Produce request without batches while it waits for other responses, and takes nothing from its response. */
+    SENDS_EMPTY_PRODUCE,
     /** Reports a group once if several brokers list it. */
     MERGES_LISTINGS,
     /** Its applications do not take the broker that lists a group for its coordinator. Requires {@link #MERGES_LISTINGS}. */

@@ -19,6 +19,7 @@ import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY;
+import static io.epochlog.kafka.client.ClientBehavior.SENDS_EMPTY_PRODUCE;
 import static io.epochlog.kafka.client.ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS;
 import static io.epochlog.kafka.client.ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.TOLERATES_OMITTED_BROKERS;
@@ -70,7 +71,7 @@ public final class ClientProfile {
             new Rule(matchName("|sarama|kafka-python"), SPREADS_CHANGES_OVER_CONNECTIONS),
             new Rule(matchName("").and(matchClientId("sarama|kafka-python.*").negate()), IGNORES_REFUSED_DELETION),
             new Rule(matchName("kafka-python|platformatic-kafka"), KEEPS_TIMESTAMPS),
-            new Rule(matchClientId("kafka-python-producer-\\d+"), PRESUMABLY_KEEPS_TIMESTAMPS),
+            new Rule(matchClientId("kafka-python-producer-\\d+"), PRESUMABLY_KEEPS_TIMESTAMPS, SENDS_EMPTY_PRODUCE),
             // A source connector of Kafka Connect.
             new Rule(matchClientId("connector-producer-.*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),

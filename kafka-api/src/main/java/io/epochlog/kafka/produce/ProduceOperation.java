@@ -128,8 +128,28 @@ final class ProduceOperation implements ResponseFrame {
             exchange.getSession().getPlacement().recordProduce();
         }
         exchange.getSession().recordProduceRequest(exchange.getSizeBytes(), isPremature());
+        // An editor adds the errors of the topics that the access check has removed from the request.
+        if (batchCount == 0
+                && !exchange.hasResponseEditor()
+                && !profile.hasBehavior(ClientBehavior.SENDS_EMPTY_PRODUCE)) {
+            refuseEmptyRequest();
+        }
         completePart();
         return batchCount;
+    }
+
+    /**
+     * KafkaJS sends a request without batches after it has confused two brokers, and would take the response for the acknowledgement
+     * of the records that it left out. That response has no field for an error.
+     */
+    private void refuseEmptyRequest() {
+        context.refusals()
+                .recordClose(
+                        exchange.getSession(),
+                        RefusalLog.Kind.BAD_REQUEST,
+                        "its Produce request has no batch; if this repeats, replace the producer");
+        responseExpected = false;
+        failed = true;
     }
 
     private boolean isPremature() {
@@ -187,7 +207,7 @@ final class ProduceOperation implements ResponseFrame {
             return;
         }
         if (failed) {
-            // With acks=0, a disconnect is the only way to make the client refresh its metadata.
+            // Without a response, a disconnect is the only way to make the client refresh its metadata.
             exchange.getSession().closeConnection();
         }
         exchange.completeWithoutResponse();

@@ -316,6 +316,10 @@ public final class Exchange implements Runnable, Prefetchable {
         responseEditor = responseEditor == null ? editor : responseEditor.andThen(editor);
     }
 
+    public boolean hasResponseEditor() {
+        return responseEditor != null;
+    }
+
     public void sendResponse(ApiMessage message) {
         sendResponse(message, getVersion());
     }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceTest {
     /** The codes after which both Java and librdkafka retry with unchanged sequences. */
@@ -40,6 +42,29 @@ class ProduceTest {
     private final TestCluster cluster = new TestCluster();
     private final Topic topic = cluster.createTopic("events", 2);
     private final TestClient client = cluster.connectClient(1);
+
+    /** The client sends its first request through a network thread, and the second in place. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void closesConnectionInsteadOfAcknowledgingRequestWithoutBatches(int earlierBatchCount) {
+        client.clientId = "kafkajs";
+        client.produceRecords(topic, 0, 0, earlierBatchCount, 10);
+
+        client.sendRequest(new ProduceRequestData().setAcks((short) -1), 7);
+
+        assertThat(client.awaitResponse()).isFalse();
+        assertThat(cluster.getCount(1, "kafka_bad_requests_total")).isOne();
+    }
+
+    @Test
+    void answersRequestWithoutBatchesFromKafkaPython() {
+        client.clientId = "kafka-python-producer-1";
+
+        client.sendRequest(new ProduceRequestData().setAcks((short) -1), 7);
+
+        assertThat(client.receiveResponse(ProduceResponseData.class).responses())
+                .isEmpty();
+    }
 
     @Test
     void acknowledgesAfterReplicationInEveryVersion() {
