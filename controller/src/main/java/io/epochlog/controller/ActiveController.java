@@ -168,7 +168,7 @@ final class ActiveController {
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         rollbackGuard = new RollbackGuard(reports, detector, elections, settings.batchRecordLimit());
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
-        slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs);
+        slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs, loadBalancer::isBusyCoordinator);
         slowBrokerTrigger = queue.createTrigger(slowBrokers::runRound);
         barrierTrigger = queue.createTrigger(batch -> {
             barriers.runRound(batch);

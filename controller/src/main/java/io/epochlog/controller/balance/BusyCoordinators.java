@@ -59,6 +59,12 @@ final class BusyCoordinators {
         return successorIds;
     }
 
+    boolean leadsBusyPartition(MetadataImage image, BrokerIncarnation broker) {
+        return expiryTimesMs.keySet().stream()
+                .map(image::findPartition)
+                .anyMatch(partition -> partition != null && broker.equals(partition.leader()));
+    }
+
     /** Includes those that will return to the broker. */
     private long countBusyPartitions(MetadataImage image, int brokerId) {
         return expiryTimesMs.keySet().stream()

@@ -8,6 +8,7 @@ import io.epochlog.controller.election.PartitionTransitions;
 import io.epochlog.controller.health.FailureDetector;
 import io.epochlog.controller.placement.LeaderMovePlanner;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.LoadReport;
@@ -69,6 +70,11 @@ public final class LoadBalancer {
     /** Returns whether the traffic is high enough that load, and not their count, determines the preferred leaders. */
     public boolean isBalancing() {
         return balancing;
+    }
+
+    /** Returns whether {@code broker} coordinates a large group. */
+    public boolean isBusyCoordinator(MetadataImage image, BrokerIncarnation broker) {
+        return busyCoordinators.leadsBusyPartition(image, broker);
     }
 
     /** Evaluates the reports of a window once, in the middle of the next one. */

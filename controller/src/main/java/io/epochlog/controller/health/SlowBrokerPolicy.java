@@ -11,6 +11,7 @@ import io.epochlog.runtime.FeatureVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,12 +45,26 @@ public final class SlowBrokerPolicy {
     /** A broker that has not been marked for this long starts again with {@link #MIN_HOLD_MS}. */
     private static final long BACKOFF_RESET_MS = 600_000;
 
+    /**
+     * A large group overloads its coordinator for seconds whenever its members reconnect, and the reports last 7 s longer. A mark
+     * would move the group, and so overload the next broker (journal/bug-coordinator-marked-slow.md).
+     */
+    private static final long COORDINATOR_MARK_DELAY_MS = 20_000;
+
     private final ControllerMetrics metrics;
     private final LongSupplier clockMs;
+    private final BiPredicate<MetadataImage, BrokerIncarnation> isBusyCoordinator;
+    /** Since when the votes have justified a mark without interruption. */
+    private final Map<BrokerIncarnation, Long> slowSinceTimesMs = new HashMap<>();
+
     private final Map<BrokerIncarnation, ReceivedReport> reports = new HashMap<>();
     private final Map<BrokerIncarnation, Hold> holds = new HashMap<>();
 
-    public SlowBrokerPolicy(ControllerMetrics metrics, LongSupplier clockMs) {
+    public SlowBrokerPolicy(
+            ControllerMetrics metrics,
+            LongSupplier clockMs,
+            BiPredicate<MetadataImage, BrokerIncarnation> isBusyCoordinator) {
+        this.isBusyCoordinator = isBusyCoordinator;
         this.metrics = metrics;
         this.clockMs = clockMs;
     }
@@ -67,6 +82,10 @@ public final class SlowBrokerPolicy {
         reports.values().removeIf(received -> nowMs - received.timeMs() > REPORT_EXPIRY_MS);
         holds.values().removeIf(hold -> nowMs - hold.lastMarkedMs > BACKOFF_RESET_MS);
         Map<BrokerIncarnation, Votes> votesByBroker = countVotes(image);
+        slowSinceTimesMs
+                .keySet()
+                .removeIf(broker ->
+                        !votesByBroker.getOrDefault(broker, Votes.NONE).justifiesMark());
         List<BrokerState> liveBrokers =
                 image.getBrokers().stream().filter(BrokerState::live).toList();
         long remainingMarkCount = Math.max(1, liveBrokers.size() / BROKERS_PER_MARK)
@@ -75,13 +94,20 @@ public final class SlowBrokerPolicy {
             Votes votes = votesByBroker.getOrDefault(broker.identity(), Votes.NONE);
             if (broker.slow()) {
                 reviewMark(batch, broker, votes, nowMs);
-            } else if (remainingMarkCount > 0 && votes.justifiesMark()) {
+            } else if (remainingMarkCount > 0
+                    && votes.justifiesMark()
+                    && hasMarkDelayPassed(image, broker.identity(), nowMs)) {
                 remainingMarkCount--;
                 markBroker(batch, broker, votes, nowMs);
             } else {
                 recordLeadership(broker.identity(), nowMs);
             }
         }
+    }
+
+    private boolean hasMarkDelayPassed(MetadataImage image, BrokerIncarnation broker, long nowMs) {
+        long slowSinceMs = slowSinceTimesMs.computeIfAbsent(broker, _ -> nowMs);
+        return nowMs - slowSinceMs >= COORDINATOR_MARK_DELAY_MS || !isBusyCoordinator.test(image, broker);
     }
 
     private void recordLeadership(BrokerIncarnation broker, long nowMs) {

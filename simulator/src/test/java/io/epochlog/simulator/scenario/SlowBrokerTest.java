@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +61,27 @@ final class SlowBrokerTest {
         slowBrokerIds.clear();
         scenario.waitUntil(() -> scenario.cluster.isHealthy() && leadsAnyPartition(B));
         assertThat(scenario.cluster.getCount(DEMOTIONS)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 9000, 1", "12, 9000, 0", "12, 30000, 1"})
+    void coordinatorOfLargeGroupIsMarkedOnlyIfItStaysSlow(int memberCount, long slowdownMs, int expectedMarkCount) {
+        int coordinatorId = scenario.connectClient(A).findCoordinatorId();
+        List<KafkaTestClient> members = Stream.generate(() -> scenario.connectClient(coordinatorId))
+                .limit(memberCount)
+                .toList();
+        for (int step = 0; step < 3_000; step++) {
+            members.forEach(KafkaTestClient::sendHeartbeat);
+            scenario.runForMs(10);
+        }
+        startLoad();
+
+        startSlowdown(coordinatorId, Slowdown.STARVED_CPU);
+        scenario.runForMs(slowdownMs);
+        slowBrokerIds.clear();
+        scenario.runForMs(15_000);
+
+        assertThat(scenario.cluster.getCount(DEMOTIONS)).isEqualTo(expectedMarkCount);
     }
 
     @ParameterizedTest
