@@ -149,7 +149,7 @@ public final class SeedRun {
         actors.forEach(actor -> actor.setFaultsActive(true));
         layout.scheduleGrowth(cluster);
         if (tiering != null) {
-            tiering.startFaults();
+            tiering.startFaults(kinds);
         }
         variant.runWithUpgrade(cluster, faults.getInitialSequenceMs() + (long) random.nextInt(3_000, 10_000));
         cluster.getTimeline().recordEvent(null, "faults end");

@@ -34,7 +34,7 @@ final class SharedBucketFault {
         boolean recovered = random.nextBoolean();
         cluster.getTimeline().recordEvent(null, "starting a copy of the cluster with recovered=" + recovered);
         copy.startNodes(recovered);
-        TieringWorkload.startOperator(copy.getCluster());
+        TieringWorkload.startOperator(copy.getCluster(), () -> true);
         SimulatedObjectStore view = Objects.requireNonNull(copy.getCluster().findObjectStore());
         boolean claimed = cluster.pollUntil(() -> view.getOwnChangeCount() > 0, START_TIMEOUT_MS);
 

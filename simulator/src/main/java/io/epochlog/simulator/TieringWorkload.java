@@ -6,6 +6,7 @@ import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.BucketChecker;
 import io.epochlog.simulator.check.PromiseViolation;
 import io.epochlog.simulator.check.ReplicaChecker;
+import io.epochlog.simulator.cluster.FaultKind;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.simulator.cluster.StorageVariant;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Gives the topic of a share of the runs remote storage, on a bucket with faults of its own. */
@@ -34,6 +36,9 @@ final class TieringWorkload {
     private final RandomGenerator random;
     private boolean faultsActive;
     private long copyCount;
+
+    /** S18: without a copy or lost metadata, the claims of earlier controllers must expire without an operator. */
+    private boolean mayHaveForeignClaims;
 
     /** Uses a generator of its own, so the other seeds keep their schedules. */
     TieringWorkload(SimulatedCluster cluster, ReplicaChecker replicaChecker) {
@@ -66,21 +71,22 @@ final class TieringWorkload {
                 "local.retention.bytes", String.valueOf(choice > 2 ? random.nextInt(3_000) : -2));
     }
 
-    /** Runs {@code cluster claim-bucket} whenever a broker names it as a remedy, as after a restore. */
-    static void startOperator(SimulatedCluster cluster) {
+    /** Runs {@code cluster claim-bucket} whenever a broker names it as a remedy while {@code isEnabled}. */
+    static void startOperator(SimulatedCluster cluster, BooleanSupplier isEnabled) {
         cluster.getSimulation().scheduleMs(OPERATOR_INTERVAL_MS, () -> {
             for (SimulatedBroker broker : cluster.getRunningBrokers()) {
                 RemoteStorage storage =
                         Objects.requireNonNull(broker.node().getReplicas(0).findRemoteStorage());
-                if (broker.node().listShardIndexes().stream()
-                        .map(shardIndex -> Objects.requireNonNull(
-                                broker.node().getReplicas(shardIndex).findRemoteStorage()))
-                        .flatMap(shard -> shard.listProblems().stream())
-                        .anyMatch(problem -> problem.contains("cluster claim-bucket"))) {
+                if (isEnabled.getAsBoolean()
+                        && broker.node().listShardIndexes().stream()
+                                .map(shardIndex -> Objects.requireNonNull(
+                                        broker.node().getReplicas(shardIndex).findRemoteStorage()))
+                                .flatMap(shard -> shard.listProblems().stream())
+                                .anyMatch(problem -> problem.contains("cluster claim-bucket"))) {
                     broker.runtime().loop().execute(() -> storage.claimBucket(_ -> {}, _ -> {}));
                 }
             }
-            startOperator(cluster);
+            startOperator(cluster, isEnabled);
         });
     }
 
@@ -91,6 +97,7 @@ final class TieringWorkload {
     }
 
     void runCopy(Topic topic) {
+        mayHaveForeignClaims = true;
         copyCount += SharedBucketFault.injectFault(cluster, topic, random) ? 1 : 0;
     }
 
@@ -98,8 +105,10 @@ final class TieringWorkload {
         return copyCount;
     }
 
-    void startFaults() {
-        startOperator(cluster);
+    void startFaults(List<FaultKind> kinds) {
+        mayHaveForeignClaims =
+                kinds.contains(FaultKind.CONTROLLER_RESTORE) || kinds.contains(FaultKind.UNDETECTED_ROLLBACKS);
+        startOperator(cluster, () -> mayHaveForeignClaims);
         faultsActive = true;
         // Uploads continue while the first forced election isolates its leader.
         simulation.scheduleMs(requiresForcedElection(simulation.getSeed()) ? 2_000 : 0, this::changeFaults);
