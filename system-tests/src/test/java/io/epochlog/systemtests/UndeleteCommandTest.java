@@ -48,6 +48,8 @@ class UndeleteCommandTest {
         CLUSTER.runCommandInJvm("topic", "delete", topic).assertSuccess();
         clients.createTopic(topic, 1);
         CLUSTER.runCommandInJvm("topic", "undelete", topic).assertFailure("--as");
+        CLUSTER.runCommandInJvm("topic", "delete", topic, "--purge")
+                .assertFailure("names both a topic and a deleted one");
         CLUSTER.runCommandInJvm("topic", "undelete", topic, "--as", restored).assertSuccess();
 
         assertThat(clients.readTopic(restored)).isEqualTo(records);
