@@ -118,3 +118,35 @@ A fourth model, which wrote none of them, read the last changes, some before the
 | `MetadataResponseTest`, `AuthorizationFaultTest` send 20 times the requests | As strict: the same backlog in time, 250 clients still decode their responses, and both still require refusals |
 | `TopicMetadataCacheTest` has its own `describePartition`; `BenchCommandTest` names its subscriptions | Stricter: the reference is independent of the encoder, and both have more cases |
 | `PrunedEpochTest` waits until no expired segment is pending, since the first checkpoint no longer drops it | The assertions are unchanged. No second reader |
+
+## The last changes before the release
+
+Model-reviewed. A fifth model, which wrote none of them, read every change to an existing test, checker, simulator actor, light client and workload since `978d1746`,
+and five earlier commits. It wrote the two repairs in the first table, which had no further reader.
+
+| Weaker | Verdict |
+|---|---|
+| `318740b7`: the simulated operator ran `cluster claim-bucket` in every tiered seed | **Weakened for progress, and restored.** A plain failover whose claims never expired would have passed. The operator now acts only in seeds with a copy, a restore of the controllers or undetected rollbacks. Seeds 85000000 to 85000299, of which 143 upload, pass (run) |
+| `34cad19d` refuses an ambiguous purge | It changed no test, and had none. `UndeleteCommandTest` now requires the refusal (run) |
+| `8299f001`: `RestoreOperator` also recovers when the Raft leader asks for it | Weaker for progress, and justified: only after a restore of all controllers, and on the product's own message. The checks after a recovery are unchanged |
+| `11b6d02b`: `S5_COMMIT_IGNORES_EPOCH_AND_PARENT` moved to a scenario | The same patch is detected, for epoch and parent separately. Nothing shows any more that a campaign detects it |
+| `88f57868` doubles `retention.bytes` of `highest-rate` and `backlog` | **An easier benchmark,** as its commit says: expiry takes a smaller share. Kafka runs the same workload. Earlier figures are not comparable |
+| `e4d7d882`: `backlog` has its burst after the warm-up, on tmpfs, and relative to the highest rate | A different benchmark, which the manual describes. The burst no longer meets cold JVMs, but the rate after it is half the highest instead of a tenth. The stall limit is unchanged |
+
+| As strict | Verdict |
+|---|---|
+| `e4d7d882`: the light producer obeys `throttle_time_ms`, and blocks only for a new batch | Closer to the Java client, which also appends to an open batch without memory, and skips linger only while a sender waits. A synchronous light producer skips linger as the stock one's `flush()` does |
+| `b593f54d`: a Metadata request takes one permit for each of its topics | Closer to stock clients, which have no limit. The documented 64 MB remain. Brokers get the requests in a shorter time, and consumers wait less for the driver, so stalls before and after it are not comparable |
+| `7eb8f11b`: a finished shard's consumers stay in their groups | It acts only at the close, for stock and light consumers alike. The merge still requires every record |
+| `90dd2157` | Stricter: half of the producers with arbitrary timestamps are unnamed again |
+| `2b28564b`, and its test's move to `DeletedBatchRetryTest` in `261a1cc6` | Stricter: the original offset instead of a refusal, with the same log end. The refusal is still required for an untracked batch |
+| The test of `--exclusive-bucket` is deleted; bucket checks omit claims | `SharedBucketTest` requires that a recovered copy deletes nothing, and the checker bounds the claims |
+| `MutationTest` searches concurrently; `S18_OTHER_CLAIMS_ARE_IGNORED` was removed and restored | The same budget, expected texts and run without the mutation. Patches that follow renamed methods break the same rules |
+| `PartialFailureCheck` repeats a refused finalization | Only its set-up, within the same limit |
+| Consumers with a rack | Additional actors; the others keep their checks. `ClientRackTest` requires both a follower and a leader |
+| `ProducerPacingTest` turns pacing on | The same assertions, and a new one for the default |
+| `UndeleteScenarioTest` has five brokers; the shared `TestClient`; `DocumentationLinksTest`; `DevCommandTest` | The same assertions, or stricter ones |
+
+The same model read the product changes of that range for lost, duplicated or skipped records, and found none. The formats of feature versions 1 to 3 are unchanged:
+each new field and message between nodes has `@Since(4)` or is part of a structure that only version 4 has, and no fixture changed.
+It found one stall in reads from followers: franz-go stays at a follower that refuses it, for up to 30 minutes.
