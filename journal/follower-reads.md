@@ -38,3 +38,32 @@ Read in librdkafka's `rdkafka_fetcher.c`, and in the Java consumer's fetch code:
 - librdkafka takes `OFFSET_OUT_OF_RANGE` from a follower as final unless the position is above that follower's high watermark, so a follower never sends it.
 
 Compacted topics stay with the leader. Replicas clean at different times, and no model covers a consumer that alternates between them.
+
+## Only the Java client is redirected
+
+The first version redirected every client that sends a rack and a leader epoch. That was wrong twice:
+
+- **franz-go,** by a reading of its source, keeps its follower after `NOT_LEADER_OR_FOLLOWER` while the leader and the epoch are unchanged, for up to 30 minutes.
+- **librdkafka 2.14.1** passed the system test, but stalled in both soak runs with three kills and three pauses each: one of three consumers with a rack, then one of six.
+  The two without a rack were complete. In the second run the stalled partitions held an exact prefix. They had not resumed when the runs ended, 45 and 12 s after the last write.
+
+Its debug log shows a race when the leader dies and the consumer's follower succeeds it. That broker answers `FENCED_LEADER_EPOCH`, and the partition starts to migrate
+to the former leader. Before it has left, the new metadata names the broker that it is still on, so nothing is changed. The migration then completes, and librdkafka takes
+the dead broker for its preferred replica: "leader 0 unchanged, not migrating away". It did not resume after that broker's restart either.
+
+Omitting the new leader from the error would probably narrow the race, but any Metadata response can win it. That was not tried. A silent stall ends in skipped records
+once retention passes it, so `RETURNS_TO_LEADER` is required, and only the Java client has it.
+
+## Measurements
+
+`RackLatency` on loopback: three brokers, a controller and the clients on three cores of a machine with a load of 30 on 32 cores. Records have 1,000 bytes, and runs of 10 s alternate.
+
+| Load | Consumer | p99 in ms | Bytes from other racks |
+|---|---|---|---|
+| 2,000 records/s, 12 partitions | No rack | 8.4, 11.0, 4.2 | 77, 78, 44% |
+| | With a rack | 8.6, 15.4, 3.6 | 0.01% each |
+| 260 records/s, 132 partitions | No rack | 6.6, 10.1, 7.7 | 78, 44, 44% |
+| | With a rack | 6.4, 8.5, 13.7 | 0.36% each |
+
+The share without a rack depends on who leads the three busy partitions. Between real zones, each lease adds two of their round trips to a request that finds records at once.
+Neither that, nor the cost of leases and of F5 on saturated brokers, was measured.

@@ -23,6 +23,8 @@ public enum ClientBehavior {
     COMMITS_EPOCH_ZERO_BY_DEFAULT,
     /** Looks up the coordinator after NOT_COORDINATOR, and repeats its OffsetFetch there. */
     FOLLOWS_COORDINATOR,
+    /** Reliably continues at the leader if the follower that it reads refuses, fails or becomes the leader. journal/follower-reads.md has the others. */
+    RETURNS_TO_LEADER,
     /** Does not request Metadata for each leadership error of OffsetForLeaderEpoch. */
     COALESCES_METADATA_REQUESTS,
     /** Continues if Metadata omits a broker at which it validates a position or commits a transaction's offsets. */

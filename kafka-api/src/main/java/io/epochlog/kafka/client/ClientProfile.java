@@ -18,6 +18,7 @@ import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
+import static io.epochlog.kafka.client.ClientBehavior.RETURNS_TO_LEADER;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_EMPTY_PRODUCE;
 import static io.epochlog.kafka.client.ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS;
@@ -57,6 +58,7 @@ public final class ClientProfile {
                     matchName("apache-kafka-java"),
                     RETRIES_IN_ORDER,
                     REPEATS_AFTER_DISCONNECT,
+                    RETURNS_TO_LEADER,
                     ABANDONS_BOOTSTRAP_SERVERS,
                     SKIPS_LINGER_WITHOUT_BUFFERS,
                     MERGES_LISTINGS,

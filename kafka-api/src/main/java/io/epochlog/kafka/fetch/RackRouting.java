@@ -1,5 +1,6 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ReplicaRedirects;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Session;
@@ -34,7 +35,7 @@ final class RackRouting {
 
     /** F1: returns the ID of the follower at which the consumer should continue from {@code offset}, or -1. */
     int selectFollowerId(PartitionLeader leader, long offset) {
-        if (rack.isEmpty() || local) {
+        if (rack.isEmpty() || local || !connection.getProfile().hasBehavior(ClientBehavior.RETURNS_TO_LEADER)) {
             return -1;
         }
         ReplicaRedirects redirects = connection.getConsumerState().getReplicaRedirects();

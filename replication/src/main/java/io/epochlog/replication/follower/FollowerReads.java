@@ -5,6 +5,7 @@ import io.epochlog.replication.api.PartitionFollower;
 import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -145,7 +146,9 @@ final class FollowerReads implements PartitionFollower {
 
     /** F2: a response then shows everything that was committed before its request. An ISR member holds that. */
     private boolean tryApplyLease(LeaderMessage.ReadLease lease) {
-        if (lease.highWatermark() > log.getLogEndOffset()) {
+        // This log can have been compacted although the leader's was not.
+        if (lease.highWatermark() > log.getLogEndOffset()
+                || !log.getCompaction().getState().equals(CompactionState.NONE)) {
             return false;
         }
         log.advanceHighWatermark(lease.highWatermark());

@@ -20,8 +20,9 @@ public abstract class ClientActor {
         replicaSelector = new ReplicaSelector(cluster);
     }
 
-    /** Puts a consumer into the rack of a random broker. */
+    /** Puts a consumer into the rack of a random broker. Leaders redirect only the Java client, so it takes that name. */
     public final void assignRack() {
+        client.setSoftwareName("apache-kafka-java");
         replicaSelector.assignRack();
     }
 

@@ -26,6 +26,9 @@ final class FollowerReadMutationTest {
         F1_REDIRECTS_ENDLESSLY(
                 "leaderServesAConsumerThatReturnsForAGrowingPeriod",
                 Patch.overrideResult("kafka.fetch.RackRouting#selectFollowerId -> tryRedirect", true)),
+        F1_REDIRECTS_ANY_CLIENT(
+                "leaderRedirectsNoClientThatCanStallAtAFollower",
+                Patch.overrideResult("kafka.fetch.RackRouting#selectFollowerId -> hasBehavior", true)),
         F1_REDIRECTS_OUTSIDE_ISR(
                 "followerOutsideTheIsrGetsNoConsumers",
                 Patch.overrideResult("replication.leader.ReadLeases#findEligibleFollower -> isHealthyMember", true)),

@@ -41,6 +41,18 @@ final class FollowerReadTest {
     }
 
     @Test
+    void leaderRedirectsNoClientThatCanStallAtAFollower() {
+        scenario.commitRecords(A, 3);
+
+        for (String softwareName : List.of("librdkafka", "confluent-kafka-python", "kgo", "sarama")) {
+            KafkaTestClient consumer = scenario.connectClient(A);
+            consumer.rack = NodeSettings.getRack(B);
+            consumer.sendSoftwareName(softwareName);
+            assertThat(fetchRecords(consumer, 0)).as(softwareName).isEqualTo(ALL_RECORDS);
+        }
+    }
+
+    @Test
     void leaderServesAConsumerThatReturnsForAGrowingPeriod() {
         scenario.commitRecords(A, 3);
         KafkaTestClient consumer = connectConsumer(A, B);
@@ -256,6 +268,7 @@ final class FollowerReadTest {
     private KafkaTestClient connectConsumer(int brokerId, int neighborId) {
         KafkaTestClient client = scenario.connectClient(brokerId);
         client.rack = NodeSettings.getRack(neighborId);
+        client.sendSoftwareName("apache-kafka-java");
         return client;
     }
 

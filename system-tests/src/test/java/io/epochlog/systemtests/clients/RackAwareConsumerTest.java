@@ -26,7 +26,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** KIP-392 with a Java and a librdkafka consumer in the rack of broker 1. EPOCHLOG_TEST_PYTHON names a Python with confluent-kafka. */
+/** KIP-392 with a Java and a librdkafka consumer in the rack of broker 1. Only the first is redirected. EPOCHLOG_TEST_PYTHON names a Python with confluent-kafka. */
 @EnabledIfEnvironmentVariable(named = "EPOCHLOG_TEST_PYTHON", matches = ".+")
 @Tag("long")
 class RackAwareConsumerTest {
@@ -42,7 +42,7 @@ class RackAwareConsumerTest {
     private final List<LogRecord> javaRecords = new ArrayList<>();
 
     @Test
-    void consumersReadEachRecordOnceFromTheirRackWhileBrokersAreKilled(@TempDir Path directory) throws Exception {
+    void consumersReadEachRecordOnceWhileBrokersAreKilled(@TempDir Path directory) throws Exception {
         LocalCluster cluster = fixture.getCluster();
         String topic = fixture.getClients().createTopic("racks", PARTITION_COUNT);
         control.waitForPreferredLeaders(topic);
@@ -85,13 +85,13 @@ class RackAwareConsumerTest {
         }
     }
 
-    /** Waits for a window in which both consumers read from all partitions, and the {@code remoteBrokerIds} send no record. */
+    /** Waits for a window in which both consumers read from all partitions, and the {@code remoteBrokerIds} send nothing to the Java one. */
     private void waitForReadsWithinRack(
             KafkaConsumer<String, String> consumer, TestProcess librdkafka, int... remoteBrokerIds) {
-        ClusterControl.waitUntil("both consumers read only from " + RACK, () -> {
-            long previousBytes = sumFetchBytes(remoteBrokerIds);
+        ClusterControl.waitUntil("the Java consumer reads only from " + RACK, () -> {
+            double previousBytes = sumReceivedBytes(consumer, remoteBrokerIds);
             readWindow(consumer, librdkafka);
-            return sumFetchBytes(remoteBrokerIds) == previousBytes;
+            return previousBytes > 0 && sumReceivedBytes(consumer, remoteBrokerIds) == previousBytes;
         });
     }
 
@@ -111,9 +111,13 @@ class RackAwareConsumerTest {
         });
     }
 
-    private long sumFetchBytes(int... brokerIds) {
-        return IntStream.of(brokerIds)
-                .mapToLong(brokerId -> fixture.readMetric(brokerId, "kafka_fetch_bytes_total"))
+    private static double sumReceivedBytes(KafkaConsumer<String, String> consumer, int... brokerIds) {
+        List<String> nodeNames =
+                IntStream.of(brokerIds).mapToObj(brokerId -> "node-" + brokerId).toList();
+        return consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("incoming-byte-total")
+                        && nodeNames.contains(metric.metricName().tags().getOrDefault("node-id", "")))
+                .mapToDouble(metric -> (Double) metric.metricValue())
                 .sum();
     }
 
