@@ -42,6 +42,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Pacing Fetch responses](fetch-pacing.md)
 - [A topic name never reuses an offset](first-offsets.md)
 - [Five controllers, and growing from three](five-controllers.md)
+- [Open files, repeated elections and long polls in the fleet](fleet-failures.md)
 - [Where a rack's failure spends its CPU time](fleet-profile.md)
 - [What broke at 90 and 1,000 brokers](fleet-scale.md)
 - [Reads from followers: one lease per request](follower-reads.md)
@@ -93,6 +94,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Stalls and waste beside retention, replays and reassignments](retention-stalls.md)
 - [The controllers own retention time and log starts](retention-time.md)
 - [The cluster runs of release 0.1.0](scale-0.1.0.md)
+- [Scale and failover figures of builds before 0.4.0](scale-before-0.4.0.md)
 - [Security](security.md)
 - [Seed campaigns during the work on 0.4.0](seed-campaigns-0.4.0.md)
 - [The server's threads, sockets and JVM options](server-runtime.md)
@@ -145,6 +147,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`consume` printed nothing over a slow link](bug-consume-on-slow-link.md)
 - [`consume --group` committed records that it never printed](bug-consume-skips-records.md)
 - [The controller's new checks had side effects](bug-controller-check-regressions.md)
+- [A large group's coordinator was marked slow](bug-coordinator-marked-slow.md)
 - [A paused coordinator expired its live members](bug-coordinator-pause-expires-members.md)
 - [`start-node` in a copied directory ran on the original's data](bug-copied-cluster-directory.md)
 - [A replacement on a copied disk passed for the fencing of a running ISR](bug-copied-disk-fenced-running-isr.md)

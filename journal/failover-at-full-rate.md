@@ -1,6 +1,6 @@
 # Failover at the full rate
 
-Most failover targets had been measured only at low rates, and on one core a kill took 1.3 to 2.0 s. `docs/reference/failover.md` has the final
+Most failover targets had been measured only at low rates, and on one core a kill took 1.3 to 2.0 s. [Another entry](scale-before-0.4.0.md#failovers-of-three-brokers) has the final
 figures and the method. The runs below are single ones, on several 8-core virtual machines, with a temporary log line every 50 ms.
 The machines differ more than most changes do: one build gave 0.58, 1.3, 2.0 and 2.5 s on four of them. **Few changes have an isolated gain.**
 

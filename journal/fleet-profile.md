@@ -62,7 +62,7 @@ The rows separate most changes. Those within a row were not measured apart.
 
 ## The fleet afterwards
 
-[docs/reference/scale.md](../docs/reference/scale.md#ninety-brokers-on-one-machine) has the rows. A rack's failure stalled 17.9 and 17.8 s, where the earlier build had 16.1 and 15.6 s on another day.
+In single runs, a broker's kill stalled 0.8 s, the controller's 0.2 s, leader moves 0.9 s, `rack-pattern` 10.9 s and a rolling restart 6.5 s. A rack's failure stalled 17.9 and 17.8 s, where the earlier build had 16.1 and 15.6 s on another day.
 There were no alternating runs, so neither that nor the single broker's 0.8 s, after 1.0 and 1.4 s, shows an effect of the change.
 
 | Seconds after the rack's failure, in one run | 5 | 10 | 15 |

@@ -54,7 +54,7 @@ A broker with spare CPU answers at once, so it uses most of a core even at 2,000
 
 ## A killed broker
 
-[Failover](../docs/reference/failover.md#measurements) has the stalls of killed, frozen, slow and restarted brokers.
+[Failover](scale-before-0.4.0.md#failovers-of-three-brokers) has the stalls of killed, frozen, slow and restarted brokers.
 
 ## Replay, rebuild, rebalance and scrub
 
