@@ -87,6 +87,34 @@ By thread, one `upload` run spent 2.4 µs a message on PUT requests, 6.9 µs on 
 The verifier now reads eight blocks per request. Two later `upload` runs took 72.6 and 67.0 µs, with a p99 of 106 and 82 ms. They include other changes of the data path and have no
 alternating baseline, so they do not show what that change gains.
 
+### After the claims and the pooled arrays
+
+The same rows and cores, with Garage at `nice 19` and idle-priority work on the machine. CPU figures are not comparable with those above. Every record was verified.
+
+A profile of `upload` showed young collections of up to 40 ms. They copied the 1 MiB blocks of each object, and the verifier's arrays of 8 MiB started concurrent cycles.
+`ArrayPool` now reuses both, and the verifier compares without a copy. The three builds ran alternately.
+
+| Build | µs a message | p99, ms | Allocated a message |
+|---|---|---|---|
+| No uploads | 39.1, 38.2, 41.3 | 48, 28, 26 | 0.5 kB |
+| Uploads with fresh arrays | 55.6, 54.3, 54.0 | 239, 125, 58 | 6.0 to 7.0 kB |
+| Uploads with pooled arrays | 47.6, 60.5, 56.3 | 50, 52, 57 | 3.1 to 3.3 kB |
+
+The guess that this would also save CPU was wrong: the collector had taken under 1 µs. By thread, PUT requests take 2.5 to 3.0 µs, GET requests 1.1 to 1.4 µs, and the compilers
+1.4 to 4.4 µs more than without uploads. The rest is spread over the other threads, and varies as much between runs. On an `http` endpoint the SDK hashes each payload with SHA-256,
+which was a tenth of the Java samples. It was kept, because nothing else authenticates such a request. Reads of the tail cache cause most of the remaining allocation.
+
+| Target | Result | |
+|---|---|---|
+| Uploads cost at most 5 µs, and 10% of the p99 | Medians above: 17 µs, and 52 against 28 ms. With small batches (`--clients light`, 150 producers, `linger_ms=5`, 12 partitions, three groups): 104.4 and 98.9 against 94.3 and 90.8 µs; p99 128 and 75 against 39 and 28 ms | Missed. The main job itself was not run |
+| A replay reads 80% of what the S3 client does | 203 and 158 MB/s. The client alone, after each: 274 to 570 and 297 to 576 MB/s over four rounds. Before the first, beside a build: 144 to 156 MB/s | Missed |
+| The live p99 stays within 20% during a replay | 90 ms, against 73 ms over that run and about 30 ms in its quiet windows; one run. Collections copied the cached blocks for 40 to 56 ms | Missed |
+| The time until the ISR is within 20% for 1 and 20 times the remote data | From the registration until the controller logged all ISRs: 2.7 s with about as much remote as local, and 1.9 s with 20 times as much; one run each, which copied 235 and 92 MB | No growth is visible, but these runs cannot resolve 20%. The share of the disk's limit was not measured |
+| A bucket that is stopped for five minutes | p99 34 ms and a longest stall of 349 ms over the run. Its replay did not wait for the bucket | Met for live traffic. Only `TieredStorageFaultTest` shows that remote reads wait and uploads catch up |
+| Seven years of objects | The root's entries take 2,708 bytes for one day and 6,964 for seven years, in a cache of fixed size. The metadata has one pointer in both | A broker's heap and start-up time were not measured |
+
+The cached blocks of a replay are not pooled, because responses refer to them and release nothing.
+
 ## Consumers that starved each other
 
 In seed 710001792, 20 consumers of 16 partitions made almost no progress in 30 s without faults. A Fetch takes a block only if its lookup completes at once, which needed the root
