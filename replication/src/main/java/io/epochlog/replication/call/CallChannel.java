@@ -101,6 +101,15 @@ public final class CallChannel<Q, R> {
         return link;
     }
 
+    /** Neither hop of a relayed call has a fallback, so it does not rely on an idle link. */
+    private CallLink<Q, R> getOrOpenRelayLink(int brokerId) {
+        CallLink<Q, R> link = linksByBrokerId.get(brokerId);
+        if (link != null) {
+            link.closeIfIdle(RELAY_TIMEOUT_MS);
+        }
+        return getOrOpenLink(brokerId);
+    }
+
     private void scheduleReview() {
         if (!reviewScheduled) {
             reviewScheduled = true;
@@ -138,7 +147,7 @@ public final class CallChannel<Q, R> {
         }
 
         void sendDirectly(boolean mayUseRelays) {
-            CallLink<Q, R> link = getOrOpenLink(brokerId);
+            CallLink<Q, R> link = mayUseRelays ? getOrOpenLink(brokerId) : getOrOpenRelayLink(brokerId);
             link.sendRequest(request, false, this::handleDirectResult);
             scheduleReview();
             if (mayUseRelays) {
@@ -176,12 +185,8 @@ public final class CallChannel<Q, R> {
                     .collect(Collectors.toCollection(ArrayList::new));
             Collections.shuffle(relayIds, runtime.random());
             for (int relayId : relayIds.subList(0, Math.min(MAX_RELAY_COUNT, relayIds.size()))) {
-                CallLink<Q, R> relayLink = linksByBrokerId.get(relayId);
-                if (relayLink != null) {
-                    relayLink.closeIfIdle(RELAY_TIMEOUT_MS);
-                }
                 openAttemptCount++;
-                getOrOpenLink(relayId).sendRequest(request, true, this::handleResult);
+                getOrOpenRelayLink(relayId).sendRequest(request, true, this::handleResult);
             }
             scheduleReview();
         }

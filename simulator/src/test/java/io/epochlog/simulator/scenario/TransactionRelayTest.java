@@ -46,13 +46,15 @@ final class TransactionRelayTest {
         assertThat(producer.readCommitted(0)).containsExactly("first");
     }
 
-    @Test
-    void relayIsReachedAlthoughItsIdleLinkHasGoneSilent() {
+    /** The silent link is the first or the second hop of the marker. */
+    @ParameterizedTest
+    @ValueSource(ints = {COORDINATOR_ID, A})
+    void relayIsReachedAlthoughItsIdleLinkHasGoneSilent(int peerId) {
         network.partition(A, COORDINATOR_ID);
         producer.endTransaction(true);
         scenario.runForMs(1_000);
         network.unblockAllLinks();
-        List.of(B, C).forEach(relayId -> network.blackholeConnections(relayId, COORDINATOR_ID));
+        List.of(B, C).forEach(relayId -> network.blackholeConnections(relayId, peerId));
         scenario.runForMs(10_000);
         scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(producer.getCoordinatorId()).isEqualTo(COORDINATOR_ID);
