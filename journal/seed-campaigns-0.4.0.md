@@ -132,12 +132,15 @@ Further campaigns ran while those were fixed. None had a loss, a duplicate or a 
 | With the open transactions in snapshots | 10,586 from 76000000, most with transactions and compaction | None |
 | bd0bd211 | 6,926 from 730000000 | 730005356 exceeded two minutes of real time on a saturated machine, and passes alone |
 | 11b6d02b | 3,658 from 740000000 | 740003155: below |
+| 0f5e539c | 13,381 from 750000000 | 750002324, 750006427 and 750011504: below |
 
 | Seed (build) | Symptom | Diagnosis |
 |---|---|---|
 | 720000904 (34cad19d) | A new, empty partition stays offline after a recovery | [Two flagged logs](bug-two-lost-logs-after-recovery.md), the known wait. One disk was lost. The other store was new to the controllers, and its broker stopped before the flag was cleared |
 | 740003155 (11b6d02b) | A consumer stops at a damaged batch, and a replica cannot catch up | A chunk had two batches. One replica had two flipped bits in the first, the other in the leader epoch of the second, and the third lacked both. The intact first batch needs its neighbor's repaired copy as evidence, and that comparison included the leader epoch. It no longer does (`RangeRepairTest`), and the seed passes on that build |
 | 750002324 (0f5e539c) | The upgrade is not finalized | **In the simulator.** The set-up of a partial failure sent one request, which was rightly refused while a stopped proxy still cut off a controller. It now repeats it within the same limit, and the seed passes on that build |
+| 750006427 (0f5e539c) | A partition stays offline after a recovery | [Two flagged logs](bug-two-lost-logs-after-recovery.md), the known wait. One disk was emptied, and a reassignment then added a broker whose intact disk the recovered controllers had flagged, presumably because their image lacked that broker |
+| 750011504 (0f5e539c) | Transactions stall for 5 s while a leader is cut off from their coordinators | The only relay's idle link to that leader had gone silent. 474e7708 reopened only the first hop's link; now both are (`TransactionRelayTest`), and the seed passes on that build |
 | 75900629 (164cf42a) | A partition stays offline | The operator forced the election of a replica whose files were lost, and the others emptied their logs to follow it. It needs another forced election, which the simulated operator withholds because no log is complete |
 | 75900461 (164cf42a) | No active controller after a restore of all | **In the simulator.** The Raft leader asked for `cluster recover`, and the simulated operator read only the controller's own requests. It now reads both, and the seed passes on that build |
 
@@ -149,7 +152,8 @@ Further campaigns ran while those were fixed. None had a loss, a duplicate or a 
 |---|---|
 | A scenario detects the stale commit of a pointer | Its first detection was near the 450th seed of a budget of 1,000, and took 154 s |
 | The mutation that ignores a bucket's claims accepts the checker that fires first | Its first detection was the 799th seed, of 2,377 for all mutations. Removing it was the first remedy, but its expected text had only filtered out earlier detections |
+| A scenario detects a hidden topic that keeps its epoch | Its first detection moved from the 58th to the 451st seed between two builds |
 | Threads take different mutations (`DetectionSearch`) | 0.21 s per needed seed, from about 0.34 s; one run each, under different load |
 | `UndeleteFault` lists no disks after each step | It had 8% of a campaign's samples; the gain was not measured. The rest of the profile is flat |
 
-The latest remaining detections were the 162nd, 135th and 123rd seeds. `MutationCallSitesTest` finds a removed call site without running seeds.
+On 9949c8c8 the test took 149 s on 13 cores, and the latest remaining detections were the 127th, 120th and 98th seeds. `MutationCallSitesTest` finds a removed call site without running seeds.

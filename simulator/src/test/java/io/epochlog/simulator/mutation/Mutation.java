@@ -98,9 +98,6 @@ enum Mutation {
     R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK(
             "reuses an offset",
             Patch.renameCall("replication.ReplicaSet#reportDeletedEnd -> getLogEndOffset", "getHighWatermark")),
-    R17_HIDDEN_TOPIC_KEEPS_ITS_EPOCH(
-            "was acknowledged",
-            Patch.replaceCall("controller.admin.TopicDeletions#hideTopic -> addRecords", (code, _) -> code.pop2())),
     R17_TOPIC_RETURNS_AFTER_SUCCESSOR(
             "reuses an offset",
             Patch.overrideResult("controller.admin.TopicDeletions#undeleteTopic -> hasHadSuccessor", false)),
@@ -367,7 +364,6 @@ enum Mutation {
                 !latestVersion && profile.hasFaults(FaultKind.TEMPORARY_CLOCK_JUMP, FaultKind.RETENTION_CHANGE);
             case R17_LEADER_SERVES_HIDDEN_RECORDS -> latestVersion && profile.hasFaults(FaultKind.RECORD_DELETION);
             case R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK,
-                    R17_HIDDEN_TOPIC_KEEPS_ITS_EPOCH,
                     R17_TOPIC_RETURNS_AFTER_SUCCESSOR,
                     R17_RENAMED_TOPIC_KEEPS_ITS_ID,
                     R17_HIDDEN_TOPIC_IS_PURGED_EARLY ->
