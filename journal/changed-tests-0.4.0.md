@@ -130,6 +130,8 @@ and five earlier commits. It wrote the two repairs in the first table, which had
 | `34cad19d` refuses an ambiguous purge | It changed no test, and had none. `UndeleteCommandTest` now requires the refusal (run) |
 | `8299f001`: `RestoreOperator` also recovers when the Raft leader asks for it | Weaker for progress, and justified: only after a restore of all controllers, and on the product's own message. The checks after a recovery are unchanged |
 | `11b6d02b`: `S5_COMMIT_IGNORES_EPOCH_AND_PARENT` moved to a scenario | The same patch is detected, for epoch and parent separately. Nothing shows any more that a campaign detects it |
+| `74670e34`: `R17_HIDDEN_TOPIC_KEEPS_ITS_EPOCH` moved to a scenario | Likewise: the same patch, and a scenario that requires the refusal of a write |
+| `f218e043`: `RackAwareConsumerTest` requires reads within the rack only of the Java consumer | It follows the product, which no longer redirects librdkafka. Both consumers must still get each record once |
 | `88f57868` doubles `retention.bytes` of `highest-rate` and `backlog` | **An easier benchmark,** as its commit says: expiry takes a smaller share. Kafka runs the same workload. Earlier figures are not comparable |
 | `e4d7d882`: `backlog` has its burst after the warm-up, on tmpfs, and relative to the highest rate | A different benchmark, which the manual describes. The burst no longer meets cold JVMs, but the rate after it is half the highest instead of a tenth. The stall limit is unchanged |
 
@@ -144,9 +146,10 @@ and five earlier commits. It wrote the two repairs in the first table, which had
 | `MutationTest` searches concurrently; `S18_OTHER_CLAIMS_ARE_IGNORED` was removed and restored | The same budget, expected texts and run without the mutation. Patches that follow renamed methods break the same rules |
 | `PartialFailureCheck` repeats a refused finalization | Only its set-up, within the same limit |
 | Consumers with a rack | Additional actors; the others keep their checks. `ClientRackTest` requires both a follower and a leader |
+| `c373a718`: `TransactionRelayTest` silences either hop | Stricter: the former case, and a second |
 | `ProducerPacingTest` turns pacing on | The same assertions, and a new one for the default |
 | `UndeleteScenarioTest` has five brokers; the shared `TestClient`; `DocumentationLinksTest`; `DevCommandTest` | The same assertions, or stricter ones |
 
 The same model read the product changes of that range for lost, duplicated or skipped records, and found none. The formats of feature versions 1 to 3 are unchanged:
 each new field and message between nodes has `@Since(4)` or is part of a structure that only version 4 has, and no fixture changed.
-It found one stall in reads from followers: franz-go stays at a follower that refuses it, for up to 30 minutes.
+It found one stall in reads from followers: franz-go stays at a follower that refuses it, for up to 30 minutes. Since `f218e043`, leaders redirect only the Java client.
