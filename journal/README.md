@@ -49,7 +49,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Forced elections: offset gaps and restoring records](forced-election.md)
 - [Group coordinator](group-coordinator.md)
 - [Guarding Kafka's group state machine, and bounding group state](group-isolation.md)
-- [The headline figures of 0.2.0](headline.md)
+- [The headline figures](headline.md)
 - [Independent testing of 0.4.0](independent-testing-0.4.0.md)
 - [Independent testing](independent-testing.md)
 - [A reserve of inodes](inode-reserve.md)
