@@ -82,6 +82,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Producer snapshots as sorted runs, and the order of a rebuild](producer-runs.md)
 - [Deduplication by content](producer-sequences.md)
 - [Producer state: a cache of last sequences over state that is derived from the log](producer-state.md)
+- [Final check of the promises of 0.4.0](promise-check-0.4.0.md)
 - [Independent check of the promises](promise-check.md)
 - [Proofs and rollbacks](proofs-and-rollbacks.md)
 - [Protocol versions between nodes](protocol-versions.md)
@@ -170,6 +171,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [An elected leader cut its log at its high watermark](bug-elected-leader-cut.md)
 - [Followers that had emptied their logs were elected](bug-emptied-followers.md)
 - [Repair took an emptied replica for evidence that a batch is uncommitted](bug-emptied-replica-as-evidence.md)
+- [KafkaJS took the response to an empty Produce for an acknowledgement](bug-empty-produce.md)
 - [Two repairs of compacted logs never ended](bug-endless-repairs-of-compacted-logs.md)
 - [Equal records under a reused sequence were acknowledged and dropped (L10)](bug-equal-records-under-reused-sequence.md)
 - [A renumbered retry with a timestamp over an hour ahead was stored twice](bug-estimated-timestamp-bound-too-low.md)
