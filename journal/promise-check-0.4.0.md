@@ -43,6 +43,7 @@ All ran on f218e043, except where 7364e68a is named, which adds one fix of relay
 | `thirty-brokers`: 13,606 partitions, two shards each, small files | 6 | 872,268 | 3,130,761 | 2,856 |
 | `single-faults`: default settings | 11 | 276,781 | 2,384,608 | 3,154 |
 | `shards-and-tiers`: small files | 11 | 290,281 | 2,423,506 | 2,982 |
+| The same, on 7364e68a | 11 | 293,749 | 2,435,066 | 3,307 |
 | `outages`: small files | 7 | 199,584 | 1,555,824 | 1,618 |
 | `undelete` | 6 | 81,922 | 322,736 | 704 |
 | `certificate-renewal`, on 7364e68a | 4 | 143,924 | 1,111,489 | 1,099 |
@@ -70,7 +71,7 @@ Each value is the longest time from a send to its acknowledgement, or from that 
 | **30 brokers:** four successive leaders of a partition with three replicas lose their connections; four changes in 3.0 s | 142 | 4.2 | 8.5 |
 | **30 brokers:** four successive leaders of a partition with six replicas are killed; four changes in 1.6 s | 131 | 2.3 on that topic; **17.2** on others | 33.9 |
 | **30 brokers:** that leader of 454 is isolated, and then killed during its truncations, twice | 104 to 118 | 3.2 | 2.8 |
-| One of three or four brokers is killed, paused, isolated from the nodes, emptied or restored | 87 to 119 | 3.1 | **14.9** |
+| One of three or four brokers is killed, paused, isolated from the nodes, emptied or restored | 63 to 119 | 3.6 | **14.9** |
 | One broker is cut off from its clients too, for 8 s | 118 | **13.4** by default; 1.3 with `config/clients` | 18.3 |
 | All nodes reboot, one on old disks | 108 | 16.4 | 57.3 |
 
