@@ -93,7 +93,8 @@ class ServerMainTest {
     @Test
     void keepsItsDirectoryLockedAfterTheLockFileIsDeleted() throws Exception {
         Process broker = startBroker(findFreePort());
-        waitForLine(broker, "Listening for clients");
+        // Between its fork and its exec, the watchdog's process shares the lock's descriptor.
+        waitForLine(broker, WATCHDOG_STARTED);
         Path dataDirectory = directory.resolve("data");
         Files.delete(dataDirectory.resolve(FileDisk.LOCK_FILE));
 
