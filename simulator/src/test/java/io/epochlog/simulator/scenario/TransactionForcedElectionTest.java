@@ -33,6 +33,23 @@ final class TransactionForcedElectionTest {
         assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=-1");
     }
 
+    /** The first batch's acknowledgement was lost, so the client retries only that one at the forced leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void transactionThatRetriesPartOfItsRemovedBatchesCannotCommit(int protocolVersion) {
+        TransactionScenario producer = startCluster(protocolVersion);
+        isolateSurvivor(producer.scenario);
+        producer.writeValue(0, "retried");
+        producer.writeValue(1, "removed");
+        forceElection(producer.scenario);
+
+        assertThat(producer.sendValue(0, "retried").receiveProduceResult()).startsWith("offset=");
+
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.PRODUCER_FENCED);
+        producer.scenario.runForMs(500);
+        assertThat(producer.readCommitted(0)).isEmpty();
+    }
+
     @Test
     void abortedBatchIsNotCommittedWithLaterTransactionOfItsEpoch() {
         TransactionScenario producer = startCluster(1);
