@@ -144,6 +144,15 @@ Further campaigns ran while those were fixed. None had a loss, a duplicate or a 
 | 75900629 (164cf42a) | A partition stays offline | The operator forced the election of a replica whose files were lost, and the others emptied their logs to follow it. It needs another forced election, which the simulated operator withholds because no log is complete |
 | 75900461 (164cf42a) | No active controller after a restore of all | **In the simulator.** The Raft leader asked for `cluster recover`, and the simulated operator read only the controller's own requests. It now reads both, and the seed passes on that build |
 
+## The final build
+
+On 74670e34, seeds 1 to 2,000 pass with the coverage check, and all 83 seeded mutations are detected. Of the 50,000 new seeds from 810000000, 31,697 had run
+when this was written. One failed. None lost, duplicated or skipped a record, or gave a wrong answer.
+
+| Seed | Symptom | Diagnosis |
+|---|---|---|
+| 810018448 | A transaction's batch "is a duplicate or out of order" | **In the checker, and open.** A forced election removed all five batches of an ongoing transaction. The client had the acknowledgement of only the last, and retried the other four. The checker compared their new offsets with the removed one. With that acknowledgement dropped and an abort required, the seed passes: the transaction is aborted, and consumers drop its batches. `TransactionForcedElectionTest` has the case. The checker was not changed |
+
 ## The time of the mutations
 
 `MutationTest` took 580 s on five cores of a busy machine. Each mutation ran its seeds in groups of one per core, so most of a group was wasted after an early detection.
