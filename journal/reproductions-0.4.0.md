@@ -3,7 +3,42 @@
 **Question.** Do the redesigns of 0.4.0 keep the bugs of earlier releases fixed? The reproductions of sections D (lost or duplicated records, wrong answers)
 and F (crashes, hangs, access), with `recreation`, are 110 scripts on real processes. [A patch](../experiments/reproductions-0.4.0/README.md) adapts them.
 
-**Result.** Each script has passed, and none showed a product bug. They did not all pass in one run or on one commit.
+**Result.** On `f218e043`, all 110 passed at the first attempt. Of the other 38, 33 passed, one passed after an adaptation, and four fail as
+[known issues](../docs/known-issues.md). None showed a lost, duplicated or skipped record.
+
+## The release check
+
+Each script ran once on `f218e043`, two to five at once on nine cores, at a load average of 36 to 148 on 32 cores.
+
+| Scripts | First result |
+|---|---|
+| D, F and `recreation` | 110 of 110 passed |
+| The three other variants of `recreation` | Passed: 0 of 22 consumers missed or repeated one of 600 records |
+| Section N | 17 of 19 passed |
+| `deployment/` | 12 of 14 passed. The variants `--read-only` and `--collector` passed, and `--peer` failed |
+| `stress/` | 4 of 5 passed |
+
+| Failure | Evidence | Cause |
+|---|---|---|
+| `limits/writes-refused-after-quorum-loss-in-leader-move` | Writes were refused for the 15 s that it tries | Known issue, `PartialFailureTest` |
+| `limits/member-leave-lost-in-coordinator-failover` | The partition was reassigned after 46.5 s, a session timeout | Known issue, `KnownGroupIssuesTest` |
+| `deployment/java-consumer-disconnected-at-tls-key-update` | Three connections were closed, and every record arrived | Known issue, `KeyUpdateTest` |
+| `deployment/p521-certificates-unusable` | A P-521 client under a P-256 authority cannot connect. With `--peer`, the nodes exit | Known issue, `TlsFilesTest`. A node's refusal of such a key is documented, and its error names the rule |
+| `stress/slow-partitions-waste-disk-beside-retention` | 3.4 MB of batches seemed to take 35.7 MB in 1,001 segments | A changed premise: it sums all segments after deleting `t1`, which undelete keeps. In an instrumented rerun, one segment of `t1` took 27.2 of 32.6 MB. With `undelete.retention.ms=0` it passed: 5.4 MB in 1,000 segments |
+
+Shortly before, the 33 scripts of N and `deployment/` and three of `stress/` ran on `a7316be3`, and 20 of D and F on `313cc541`. They showed the same four known issues, and these:
+
+| Script | Result | Cause |
+|---|---|---|
+| `deployment/broker-without-free-inodes-never-recovers` | Set-up error | The [reserve](inode-reserve.md) keeps the inodes from running out. The adapted script passes, and still fails on 0.3.3 |
+| `stress/expiry-of-short-lived-producers-stalls-writes` | Passed without its trigger: a broker read 27 MB | Undelete kept the expired segments. Adapted, it read 558 MB on `f218e043`, without a stall |
+| `clients/retry-duplicated-with-unordered-timestamps` | Set-up error: the record that is to time out was not stored. Its producer got the timeout, and the other four were stored once | Probably starvation. At a load average of 103, the intended leader's event loop stalled for 1.4 s during the topic's creation, and the controller failed it |
+
+Not run: the `--control` variants, the history harness and the stress campaign. Product fixes after `f218e043`, such as `c373a718`, are not covered.
+
+## Earlier runs
+
+Each of the 110 had passed before, but not all in one run or on one commit.
 
 | Run | Code | Result |
 |---|---|---|
