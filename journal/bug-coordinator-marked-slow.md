@@ -11,7 +11,7 @@ acknowledgements are late meanwhile. The mark drains it, so the group moves and 
 The leader of a busy offsets partition is marked only after the reports have justified it for 20 s. They last 7 s beyond an overload, so this tolerates about 16 s.
 **The cost:** a coordinator of a large group that really is slow delays its partitions for 20 s longer. `SlowBrokerTest` has both cases.
 
-Five runs afterwards had one mark. They also had the [other changes of that day](fleet-failures.md) and the [higher threshold after a restart](bug-restarted-broker-marked-slow.md),
+Seven runs afterwards had one mark. They also had the [other changes of that day](fleet-failures.md) and the [higher threshold after a restart](bug-restarted-broker-marked-slow.md),
 so the gain of this one alone is not known. That mark supports the cause: it hit a coordinator after a restart of all nodes, when the new controller had no load reports yet,
 and so did not know the partition as busy. That case remains.
 

@@ -55,7 +55,7 @@ The host withheld 356 CPU seconds from the first `rack` run, and 43 from the sec
 
 | Longest stall, s | Before | After |
 |---|---|---|
-| `rack` | 17.6 | 12.1 |
+| `rack` | 17.6 | 12.1; 11.6 in a later run |
 | `rack-pattern` | 12.5 | 12.1 |
 | `rolling-restart` | 10.4; 6.5 on an earlier day | 6.2 |
 | `all-nodes` | 61.1 | 57.9 |
