@@ -45,6 +45,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Open files, repeated elections and long polls in the fleet](fleet-failures.md)
 - [Where a rack's failure spends its CPU time](fleet-profile.md)
 - [What broke at 90 and 1,000 brokers](fleet-scale.md)
+- [Ninety brokers on separate machines](ninety-machines.md)
 - [Reads from followers: one lease per request](follower-reads.md)
 - [Forced elections: offset gaps and restoring records](forced-election.md)
 - [Group coordinator](group-coordinator.md)

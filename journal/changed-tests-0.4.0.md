@@ -153,3 +153,5 @@ and five earlier commits. It wrote the two repairs in the first table, which had
 The same model read the product changes of that range for lost, duplicated or skipped records, and found none. The formats of feature versions 1 to 3 are unchanged:
 each new field and message between nodes has `@Since(4)` or is part of a structure that only version 4 has, and no fixture changed.
 It found one stall in reads from followers: franz-go stays at a follower that refuses it, for up to 30 minutes. Since `f218e043`, leaders redirect only the Java client.
+
+A further model reader confirmed `2f1d6f02` and the adaptations of three reproductions in `5b83b44a`: two restore a trigger that undelete had removed, and the third adds a condition.
