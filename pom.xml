@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.epochlog</groupId>
   <artifactId>epochlog</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A partitioned, replicated commit log for stock Kafka clients.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochlog</groupId>
     <artifactId>epochlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochlog-image</artifactId>
   <description>Puts the distribution into an OCI image, without a container engine. Built with -Pimage.</description>

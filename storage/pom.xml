@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochlog</groupId>
     <artifactId>epochlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochlog-storage</artifactId>
   <dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochlog</groupId>
     <artifactId>epochlog</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochlog-wire-client</artifactId>
   <description>The client side of Kafka's wire format, for the benchmark, the simulator and tests.</description>

@@ -3,7 +3,7 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [network.yaml, controllers.yaml, brokers.yaml]
 images:
-  - {name: epochlog, newName: registry.example.com/epochlog, newTag: 0.4.0}
+  - {name: epochlog, newName: registry.example.com/epochlog, newTag: 0.5.0}
 # With a hash in its name, a change of the settings would restart a broker and a controller at once, without being asked.
 generatorOptions: {disableNameSuffixHash: true}
 configMapGenerator:

@@ -81,7 +81,7 @@ class ParserFuzzTest {
     }
 
     @ParameterizedTest(name = "version={0}")
-    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.LATEST})
+    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V4, FeatureVersion.LATEST})
     void rejectsMutatedMessagesOnlyAsMalformed(int version) {
         RandomGenerator random = new SplittableRandom(1);
         List<PeerMessage> messages = new ArrayList<>(RAFT_MESSAGES);

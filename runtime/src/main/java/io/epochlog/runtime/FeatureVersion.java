@@ -21,7 +21,10 @@ public final class FeatureVersion {
     /** Transactions, key compaction, quotas, cluster-wide defaults, protected groups and several listeners. */
     public static final int V4 = 4;
 
-    public static final int LATEST = V4;
+    /** The formats of release 0.5.0. */
+    public static final int V5 = 5;
+
+    public static final int LATEST = V5;
 
     private FeatureVersion() {}
 }

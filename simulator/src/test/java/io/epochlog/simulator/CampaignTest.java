@@ -15,12 +15,14 @@ final class CampaignTest {
         assertThat(report.seedCountsByBranch())
                 .containsKeys(
                         "runs_from_feature_version_1_to_1",
-                        "runs_from_feature_version_1_to_4",
+                        "runs_from_feature_version_1_to_5",
                         "runs_from_feature_version_2_to_2",
-                        "runs_from_feature_version_2_to_4",
+                        "runs_from_feature_version_2_to_5",
                         "runs_from_feature_version_3_to_3",
-                        "runs_from_feature_version_3_to_4",
+                        "runs_from_feature_version_3_to_5",
                         "runs_from_feature_version_4_to_4",
+                        "runs_from_feature_version_4_to_5",
+                        "runs_from_feature_version_5_to_5",
                         "runs_with_shards",
                         "runs_without_shards");
     }

@@ -50,7 +50,7 @@ public final class FeatureUpgrade {
         }
     }
 
-    /** Returns whether a live broker can run a release before 0.4.0. */
+    /** Returns whether the cluster is below feature version 4, and a live broker can run an earlier release than this one. */
     public boolean mayHaveLiveOldBroker(MetadataImage image) {
         return image.getFeatureVersion() < FeatureVersion.V4
                 && image.getBrokers().stream().anyMatch(broker -> broker.live() && !isUpgraded(broker));

@@ -30,7 +30,7 @@ public enum ControllerLayout {
 
     /** Uses a generator of its own, so that the layout does not change a seed's other draws. */
     public static ControllerLayout drawLayout(long seed, StorageVariant variant) {
-        boolean latestVersion = variant.initialFeatureVersion() == FeatureVersion.LATEST;
+        boolean latestVersion = variant.initialFeatureVersion() >= FeatureVersion.V4;
         return switch (new SplittableRandom(Long.reverse(seed)).nextInt(6)) {
             case 0 -> latestVersion ? FIVE : THREE;
             case 1 -> latestVersion || variant.finalizesUpgrade() ? GROWING : THREE;

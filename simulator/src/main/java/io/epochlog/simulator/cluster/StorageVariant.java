@@ -36,10 +36,13 @@ public record StorageVariant(
         int minPartitionCount = random.nextInt(40) == 0 ? 16 : 1;
         if (!firstVersion && random.nextInt(4) == 0) {
             return new StorageVariant(
-                    random.nextInt(FeatureVersion.V2, FeatureVersion.LATEST),
+                    random.nextInt(FeatureVersion.V2, FeatureVersion.V4),
                     random.nextBoolean(),
                     segmentBytes,
                     minPartitionCount);
+        }
+        if (!firstVersion && random.nextInt(4) == 0) {
+            return new StorageVariant(FeatureVersion.V4, random.nextBoolean(), segmentBytes, minPartitionCount);
         }
         return new StorageVariant(
                 firstVersion ? FeatureVersion.V1 : FeatureVersion.LATEST,

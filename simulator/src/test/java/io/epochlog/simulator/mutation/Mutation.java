@@ -328,7 +328,7 @@ enum Mutation {
     }
 
     private boolean isReachableIn(SeedProfile profile) {
-        boolean latestVersion = profile.initialFeatureVersion() == FeatureVersion.LATEST;
+        boolean latestVersion = profile.initialFeatureVersion() >= FeatureVersion.V4;
         // Each kind is then injected more often.
         boolean hasFewKinds = profile.kinds().size() <= 10;
         if (name().matches("S\\d+_.*") && !profile.withTiering()) {

@@ -44,8 +44,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_1_VARIABLE, matches = ".+")
 @EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_2_VARIABLE, matches = ".+")
 @EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_3_VARIABLE, matches = ".+")
+@EnabledIfEnvironmentVariable(named = SelectedRelease.VERSION_4_VARIABLE, matches = ".+")
 @ParameterizedClass(name = "previousFeatureVersion={0}")
-@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
+@ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3, FeatureVersion.V4})
 class RollingUpgradeTest {
     private static final List<Integer> NODE_IDS = List.of(1000, 1001, 1002, 0, 1, 2);
     private static final String BULK_TOPIC = "bulk";

@@ -11,11 +11,12 @@ import java.util.List;
 
 /** Starts nodes from the previous release or from this build, as the link /opt/epochlog selects on a real machine. */
 final class SelectedRelease implements NodeProgram {
-    /** These name the unpacked distributions with feature versions 1 to 3, which .ci/run builds. */
+    /** These name the unpacked distributions with feature versions 1 to 4, which .ci/run builds. */
     static final String VERSION_1_VARIABLE = "EPOCHLOG_TEST_PREVIOUS_RELEASE";
 
     static final String VERSION_2_VARIABLE = "EPOCHLOG_TEST_VERSION_2_RELEASE";
     static final String VERSION_3_VARIABLE = "EPOCHLOG_TEST_VERSION_3_RELEASE";
+    static final String VERSION_4_VARIABLE = "EPOCHLOG_TEST_VERSION_4_RELEASE";
 
     enum Release {
         PREVIOUS,
@@ -26,8 +27,9 @@ final class SelectedRelease implements NodeProgram {
     private Release release = Release.PREVIOUS;
 
     SelectedRelease(int previousFeatureVersion) {
-        home = Path.of(System.getenv(List.of(VERSION_1_VARIABLE, VERSION_2_VARIABLE, VERSION_3_VARIABLE)
-                .get(previousFeatureVersion - FeatureVersion.V1)));
+        home = Path.of(
+                System.getenv(List.of(VERSION_1_VARIABLE, VERSION_2_VARIABLE, VERSION_3_VARIABLE, VERSION_4_VARIABLE)
+                        .get(previousFeatureVersion - FeatureVersion.V1)));
     }
 
     Path getPreviousHome() {

@@ -30,7 +30,7 @@ class WireFormatTest {
                     .toList();
 
     @ParameterizedTest
-    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
+    @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3, FeatureVersion.V4})
     void keepsFormatsOfReleasedVersion(int version) throws IOException {
         Set<String> releasedLines =
                 Set.copyOf(Files.readAllLines(Path.of("src/test/resources/wire-formats/version-" + version + ".txt")));
