@@ -74,6 +74,17 @@
         <artifactId>kafka-group-coordinator</artifactId>
         <version>${kafka.version}</version>
       </dependency>
+      <!-- The versions that kafka-clients depends on. Its API cannot set their window sizes. -->
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
+      </dependency>
+      <dependency>
+        <groupId>org.xerial.snappy</groupId>
+        <artifactId>snappy-java</artifactId>
+        <version>1.1.10.7</version>
+      </dependency>
       <dependency>
         <groupId>io.microraft</groupId>
         <artifactId>microraft</artifactId>

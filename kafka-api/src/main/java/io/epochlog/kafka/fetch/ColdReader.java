@@ -1,10 +1,10 @@
 package io.epochlog.kafka.fetch;
 
 import io.epochlog.kafka.session.MemoryBudget;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadResult;
-import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,7 @@ final class ColdReader {
     /** Many consumers that replay at once share the budget, down to this size each. */
     private static final int MIN_SHARE_BYTES = 1 << 20;
 
+    private final EventLoop loop;
     private final MemoryAccount account;
     private final ReplayThrottle throttle;
     private final Iterator<FetchCursor> cursors;
@@ -48,17 +48,15 @@ final class ColdReader {
     private boolean completed;
     private boolean closed;
 
-    /** {@code aborts} is null after a failure. */
-    private record CompletedRead(
-            ReadResult result, @Nullable List<TransactionRange> aborts) {}
-
     /** {@code onCompletion} runs once up to {@code responseBytes}, or one batch, are read for the first of the {@code cursors}. */
     ColdReader(
+            EventLoop loop,
             MemoryAccount account,
             ReplayThrottle throttle,
             List<FetchCursor> cursors,
             int responseBytes,
             Runnable onCompletion) {
+        this.loop = loop;
         this.account = account;
         this.throttle = throttle;
         this.cursors = cursors.iterator();
@@ -85,15 +83,9 @@ final class ColdReader {
         boolean delivered = false;
         for (FetchCursor cursor : pendingCursors) {
             CompletedRead read = completedReads.remove(cursor.findReadKey());
-            if (read == null) {
-                continue;
-            }
-            delivered = true;
-            if (read.aborts() == null) {
-                // The data is damaged or unreadable, or the log has changed. The consumer's retry finds out which.
-                cursor.setError(Errors.KAFKA_STORAGE_ERROR);
-            } else {
-                cursor.holdRead(read.result(), read.aborts());
+            if (read != null) {
+                delivered = true;
+                cursor.holdRead(read);
             }
         }
         return delivered;
@@ -119,7 +111,7 @@ final class ColdReader {
                 && 2 * (heldBytes + requestedBytes) < maxBytes) {
             FetchCursor cursor = cursors.next();
             FetchCursor.ReadKey key = cursor.findReadKey();
-            if (key != null) {
+            if (key != null && cursor.isReadReady()) {
                 PartitionLog log = key.replica().getLog();
                 int readBytes = (int) Math.min(cursor.getMaxBytes(), maxBytes - heldBytes - requestedBytes);
                 readCount++;
@@ -127,20 +119,13 @@ final class ColdReader {
                 // Only the decrease of the lag is charged, so any number of groups catches up at any write rate.
                 long newBytes = cursor.countNewBytes(log);
                 throttle.chargeBytes(readBytes);
-                log.getCompaction()
-                        .readRecords(
-                                cursor.getOffset(),
-                                cursor.getEndOffset(log),
-                                readBytes,
-                                result -> findAborts(key, result, aborts -> {
-                                    readCount--;
-                                    requestedBytes -= readBytes;
-                                    throttle.chargeBytes(Math.max(
-                                                    0,
-                                                    result.getBatchesOrEmpty().remaining() - newBytes)
-                                            - readBytes);
-                                    handleResult(cursor, key, result, aborts);
-                                }));
+                readRecords(cursor, key, readBytes, read -> {
+                    readCount--;
+                    requestedBytes -= readBytes;
+                    throttle.chargeBytes(
+                            Math.max(0, read.result().getBatchesOrEmpty().remaining() - newBytes) - readBytes);
+                    handleResult(cursor, key, read);
+                });
             }
         }
         if (readCount == 0) {
@@ -149,28 +134,52 @@ final class ColdReader {
         }
     }
 
-    /** Finds the aborted transactions that the consumer must skip. The callback gets null after a failure. */
-    private static void findAborts(
-            FetchCursor.ReadKey key, ReadResult result, Consumer<@Nullable List<TransactionRange>> callback) {
-        if (key.readCommitted() && result instanceof ReadResult.Batches read) {
-            key.replica().getLog().getTransactions().findAborts(read.batches(), callback);
+    /** The callback never runs inside the call. */
+    private void readRecords(
+            FetchCursor cursor, FetchCursor.ReadKey key, int readBytes, Consumer<CompletedRead> callback) {
+        PartitionLog log = key.replica().getLog();
+        Consumer<CompletedRead> completion =
+                key.filtered() ? read -> removeDeletedRecords(key, read, callback) : callback;
+        if (cursor.findReadableLog() == null) {
+            CompletedRead read = cursor.takeRemoteRecords(readBytes);
+            loop.execute(() -> completion.accept(read));
+            return;
+        }
+        log.getCompaction().readRecords(key.offset(), cursor.getEndOffset(log), readBytes, result -> {
+            if (key.readCommitted() && result instanceof ReadResult.Batches read) {
+                log.getTransactions()
+                        .findAborts(read.batches(), aborts -> completion.accept(new CompletedRead(result, aborts)));
+            } else {
+                completion.accept(new CompletedRead(result, List.of()));
+            }
+        });
+    }
+
+    private static void removeDeletedRecords(
+            FetchCursor.ReadKey key, CompletedRead read, Consumer<CompletedRead> callback) {
+        ByteBuffer batches = read.result().getBatchesOrEmpty();
+        if (batches.hasRemaining()) {
+            key.replica()
+                    .getLog()
+                    .getCompaction()
+                    .removeRecordsBelow(
+                            batches, key.offset(), result -> callback.accept(new CompletedRead(result, read.aborts())));
         } else {
-            callback.accept(List.of());
+            callback.accept(read);
         }
     }
 
-    private void handleResult(
-            FetchCursor cursor, FetchCursor.ReadKey key, ReadResult result, @Nullable List<TransactionRange> aborts) {
-        ByteBuffer batches = result.getBatchesOrEmpty();
+    private void handleResult(FetchCursor cursor, FetchCursor.ReadKey key, CompletedRead read) {
+        ByteBuffer batches = read.result().getBatchesOrEmpty();
         if (closed) {
             closeReader();
             return;
         }
-        if (!batches.hasRemaining() || aborts == null) {
-            completedReads.put(key, new CompletedRead(result, null));
+        if (!batches.hasRemaining() || read.aborts() == null) {
+            completedReads.put(key, CompletedRead.FAILED);
         } else if (heldBytes == 0 || cursor.equals(firstCursor) || heldBytes + batches.remaining() <= maxBytes) {
             heldBytes += batches.remaining();
-            completedReads.put(key, new CompletedRead(result, aborts));
+            completedReads.put(key, read);
         } else {
             responseFull = true;
         }

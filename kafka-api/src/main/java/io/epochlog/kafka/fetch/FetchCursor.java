@@ -22,7 +22,6 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.GapBatches;
-import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -75,7 +74,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
     boolean reportDue;
 
     /** All that the result of a disk read depends on. */
-    record ReadKey(ReadableReplica replica, long offset, int maxBytes, boolean readCommitted) {}
+    record ReadKey(ReadableReplica replica, long offset, int maxBytes, boolean readCommitted, boolean filtered) {}
 
     /** Gets the events that can change a cursor's result, also between requests. */
     interface Listener {
@@ -255,12 +254,31 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
                 : null;
     }
 
-    /** Returns null unless {@link #findReadableLog} returns a log. */
+    /**
+     * Returns whether the deleted records of the first batch have to be removed, which only a {@link ColdReader} does. A client
+     * drops only those below its own position, which is lower if it belongs to a deleted topic.
+     */
+    boolean isFiltered() {
+        return readOffset != fetchOffset;
+    }
+
+    /** Returns whether a {@link ColdReader} can read the records now. */
+    boolean isReadReady() {
+        return findReadableLog() != null || (isFiltered() && pollRemoteRecords());
+    }
+
+    /** Like {@link PartitionLog#measureCached}, for a cursor with readable records. Returns -1 if they need a {@link ColdReader}. */
+    int measureCachedRecords(int limitBytes) {
+        PartitionLog log = Objects.requireNonNull(replica).getLog();
+        return isFiltered() ? -1 : log.measureCached(getOffset(), getEndOffset(log), limitBytes);
+    }
+
+    /** Returns null unless {@link #findReadableLog} returns a log, or the cursor is filtered and its records are in the bucket. */
     @Nullable
     ReadKey findReadKey() {
-        return findReadableLog() == null
-                ? null
-                : new ReadKey(Objects.requireNonNull(replica), getOffset(), maxBytes, readCommitted);
+        return findReadableLog() != null || (isFiltered() && hasRemoteRecords())
+                ? new ReadKey(Objects.requireNonNull(replica), getOffset(), maxBytes, readCommitted, isFiltered())
+                : null;
     }
 
     /** Returns the size of the readable batches. Those that have left the cache count as {@code sufficientBytes}: they are overdue. */
@@ -370,52 +388,68 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
         if (readCommitted) {
             abortedTransactions = log.getTransactions().listCachedAborts(getOffset(), sizeBytes);
         }
-        if (getOffset() >= gaps.getMinRecordOffset() && readOffset == fetchOffset && !needsPlaceholders()) {
+        if (getOffset() >= gaps.getMinRecordOffset() && !needsPlaceholders()) {
             recordBytes = sizeBytes;
         } else {
             holdRecords(Objects.requireNonNull(log.readCached(getOffset(), log.getHighWatermark(), sizeBytes)));
         }
     }
 
+    /** Returns whether the records at the offset are only in the bucket. */
+    private boolean hasRemoteRecords() {
+        ReadableReplica servingReplica = findServingReplica();
+        return servingReplica != null
+                && servingReplica.getRemoteLog() != null
+                && !withheld
+                && gaps.equals(servingReplica.getGaps())
+                && getOffset() < getRemoteEndOffset(servingReplica)
+                && getOffset() >= servingReplica.getVisibleStartOffset();
+    }
+
     /** Returns whether the records at the offset are only in the bucket, and their read has ended. Otherwise its end counts as a commit. */
     boolean pollRemoteRecords() {
-        ReadableReplica servingReplica = findServingReplica();
-        RemoteLog remoteLog = servingReplica == null ? null : servingReplica.getRemoteLog();
-        if (servingReplica == null
-                || remoteLog == null
-                || withheld
-                || !gaps.equals(servingReplica.getGaps())
-                || getOffset() >= getRemoteEndOffset(servingReplica)
-                || getOffset() < servingReplica.getVisibleStartOffset()) {
+        if (!hasRemoteRecords()) {
             return false;
         }
         if (remoteReader == null) {
-            remoteReader = new RemoteReader(remoteLog, () -> listener.handleCommit(this, servingReplica));
+            ReadableReplica servingReplica = Objects.requireNonNull(replica);
+            remoteReader = new RemoteReader(
+                    Objects.requireNonNull(servingReplica.getRemoteLog()),
+                    () -> listener.handleCommit(this, servingReplica));
         }
         return remoteReader.pollBlock(getOffset());
     }
 
     /** Follows {@link #pollRemoteRecords}. S12: a failed read gives a retriable error. */
     void selectRemoteRecords(int freeBytes) {
+        holdRead(takeRemoteRecords(Math.min(maxBytes, freeBytes)));
+    }
+
+    /** Follows {@link #pollRemoteRecords}. */
+    CompletedRead takeRemoteRecords(int limitBytes) {
         RemoteLog.Block block = Objects.requireNonNull(remoteReader).takeBlock(getOffset());
         if (block == null) {
-            setError(Errors.KAFKA_STORAGE_ERROR);
-            return;
+            return CompletedRead.FAILED;
         }
-        ByteBuffer batches = block.readBatches(
-                getOffset(), getRemoteEndOffset(Objects.requireNonNull(replica)), Math.min(maxBytes, freeBytes));
-        abortedTransactions = readCommitted ? block.listAborts(batches) : List.of();
-        holdRecords(batches);
+        ByteBuffer batches =
+                block.readBatches(getOffset(), getRemoteEndOffset(Objects.requireNonNull(replica)), limitBytes);
+        return new CompletedRead(
+                new ReadResult.Batches(batches, List.of()), readCommitted ? block.listAborts(batches) : List.of());
     }
 
     private long getRemoteEndOffset(ReadableReplica servingReplica) {
         return Math.min(servingReplica.getLog().getLogStartOffset(), getEndOffset(servingReplica.getLog()));
     }
 
-    void holdRead(ReadResult result, List<TransactionRange> aborts) {
-        abortedTransactions = aborts;
-        holdRecords(result.getBatchesOrEmpty());
-        heldRead = result;
+    void holdRead(CompletedRead read) {
+        if (read.aborts() == null) {
+            // The data is damaged or unreadable, or the log has changed. The consumer's retry finds out which.
+            setError(Errors.KAFKA_STORAGE_ERROR);
+            return;
+        }
+        abortedTransactions = read.aborts();
+        holdRecords(read.result().getBatchesOrEmpty());
+        heldRead = read.result();
     }
 
     /** Returns the size of the cached records that were committed since the previous response, or 0 if it is unknown. */
@@ -428,9 +462,6 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
     /** Omits gap batches, which would move a client's position into the gap. */
     private void holdRecords(ByteBuffer batches) {
         heldBatches = gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches);
-        if (readOffset != fetchOffset) {
-            heldBatches = DeletedRecordFilter.removeRecordsBelow(heldBatches, readOffset);
-        }
         if (needsPlaceholders()) {
             heldBatches = AbortedBatches.replaceWithPlaceholders(heldBatches, abortedTransactions);
         }

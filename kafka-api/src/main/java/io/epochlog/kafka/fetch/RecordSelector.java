@@ -71,7 +71,7 @@ final class RecordSelector implements Prefetchable {
             }
             totalBytes += cursor.getRecordBytes();
             PartitionLog log = cursor.getRecordBytes() > 0 ? null : cursor.findReadableLog();
-            if (log == null) {
+            if (log == null && !(cursor.isFiltered() && cursor.getRecordBytes() == 0 && cursor.isReadReady())) {
                 if (cursor.getRecordBytes() == 0 && cursor.pollRemoteRecords()) {
                     cursor.selectRemoteRecords(freeBytes);
                     if (totalBytes > 0 && cursor.getRecordBytes() > freeBytes) {
@@ -82,8 +82,7 @@ final class RecordSelector implements Prefetchable {
                 }
                 continue;
             }
-            int sizeBytes = log.measureCached(
-                    cursor.getOffset(), cursor.getEndOffset(log), Math.min(cursor.getMaxBytes(), freeBytes));
+            int sizeBytes = cursor.measureCachedRecords(Math.min(cursor.getMaxBytes(), freeBytes));
             hasUncachedRecords |= sizeBytes < 0;
             if (sizeBytes < 0
                     && !readsCompleted
@@ -92,7 +91,7 @@ final class RecordSelector implements Prefetchable {
                 awaitDiskReads(cursors, startIndex, freeBytes, deadlineMs);
                 return READING;
             }
-            if (sizeBytes > 0 && (totalBytes == 0 || sizeBytes <= freeBytes)) {
+            if (log != null && sizeBytes > 0 && (totalBytes == 0 || sizeBytes <= freeBytes)) {
                 cursor.selectCachedRecords(log, sizeBytes);
                 totalBytes += cursor.getRecordBytes();
             } else if (firstOmitted == null) {
@@ -166,12 +165,11 @@ final class RecordSelector implements Prefetchable {
         List<FetchCursor> uncachedCursors = new ArrayList<>();
         for (int count = 0; count < cursors.size(); count++) {
             FetchCursor cursor = getWrapped(cursors, startIndex + count);
-            PartitionLog log = cursor.findReadableLog();
-            if (log != null && log.measureCached(cursor.getOffset(), cursor.getEndOffset(log), 1) < 0) {
+            if (cursor.isReadReady() && cursor.measureCachedRecords(1) < 0) {
                 uncachedCursors.add(cursor);
             }
         }
-        coldReader = new ColdReader(diskReads, throttle, uncachedCursors, freeBytes, this::handleReadCompletion);
+        coldReader = new ColdReader(loop, diskReads, throttle, uncachedCursors, freeBytes, this::handleReadCompletion);
         coldReader.startReads();
     }
 

@@ -10,7 +10,6 @@ import java.util.zip.CRC32C;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * Checks everything about a produced batch that needs no broker state, so that every consumer can read what is accepted
@@ -35,7 +34,7 @@ final class BatchValidator {
 
     BatchValidator(int maxDecompressedBytes) {
         this.maxDecompressedBytes = maxDecompressedBytes;
-        cursor = new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], BufferSupplier.create(), maxDecompressedBytes);
+        cursor = new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], maxDecompressedBytes);
     }
 
     /** Starts a new request, whose batches share a bound on decompression work. */

@@ -61,6 +61,16 @@ class OperatorVersionTest {
                 .isEqualTo(FeatureVersion.LATEST);
     }
 
+    @Test
+    void responseOfALaterVersionBecomesAFailure() {
+        for (OperatorResponse response :
+                List.of(new OperatorResponse.RecordChecksum(0, 0, 0, 0, 0, 0), new OperatorResponse.Compacting(0))) {
+            assertThat(OperatorProtocol.RESPONSE_CODEC.decode(
+                            OperatorProtocol.encodeResponse(response, FeatureVersion.V1), FeatureVersion.V1))
+                    .isEqualTo(OperatorProtocol.createVersionFailure(FeatureVersion.V1, FeatureVersion.V4));
+        }
+    }
+
     /** Decodes the response as release 0.1.0 does. */
     private OperatorResponse callAsClient(String clientId) {
         client.sendFrame(ByteBuffer.allocate(100)

@@ -2,18 +2,20 @@ package io.epochlog.replication.follower;
 
 import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.runtime.network.PeerNetwork;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts that a {@code LargeBatchSender} sends on one connection. Confined to the state thread. */
 final class BatchAssembler {
+    /** Release 0.4.0 compacted a batch to about the size of its uncompressed records, which can exceed 64 MiB. */
+    static final int MAX_BATCH_BYTES = 128 << 20;
+
     private @Nullable ByteBuffer batch;
 
     /** Returns the batch if {@code part} completes it, and otherwise null. */
     @Nullable
     ByteBuffer addPart(LeaderMessage.BatchPart part) {
-        if (part.position() == 0 && part.batchBytes() > 0 && part.batchBytes() <= PeerNetwork.MAX_MESSAGE_BYTES) {
+        if (part.position() == 0 && part.batchBytes() > 0 && part.batchBytes() <= MAX_BATCH_BYTES) {
             batch = ByteBuffer.allocate(part.batchBytes());
         }
         ByteBuffer target = batch;

@@ -23,6 +23,11 @@ final class BatchAssemblerTest {
         assertThat(addPart(2, 3, 3)).isEqualTo(ByteBuffer.wrap(new byte[] {1, 2, 3}));
     }
 
+    @Test
+    void acceptsTheLargestBatchThatAnEarlierReleaseCompactedByDefault() {
+        assertThat(addPart(0, (64 << 20) + 4_096, 1)).isNull();
+    }
+
     @ParameterizedTest
     @CsvSource({"1,3", "3,3", "2,4", "2,3", "0,-1", "0,2147483647", "0,1"})
     void refusesAPartThatDoesNotContinueTheBatch(int position, int batchBytes) {

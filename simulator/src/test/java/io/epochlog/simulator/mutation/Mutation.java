@@ -296,7 +296,7 @@ enum Mutation {
             "missing or short object",
             Patch.redirectCall("tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck")),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
-            "kafka.fetch.FetchCursor#selectRemoteRecords -> listAborts",
+            "kafka.fetch.FetchCursor#takeRemoteRecords -> listAborts",
             (code, _) -> code.pop2()
                     .invokestatic(ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true))),
     LINEAGE_IGNORED(

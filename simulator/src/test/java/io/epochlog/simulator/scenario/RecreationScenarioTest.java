@@ -10,6 +10,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RecreationScenarioTest {
     private static final PartitionId SUCCESSOR_ID = new PartitionId(new UUID(2, 2), 0);
 
-    private final ClusterScenario scenario = new ClusterScenario();
+    private ClusterScenario scenario = new ClusterScenario();
     private long recordCount;
 
     @Test
@@ -56,11 +57,20 @@ final class RecreationScenarioTest {
 
     /** The successor has two batches of five records, from offset 101. */
     @ParameterizedTest
-    @CsvSource({"none, 103", "gzip, 103", "none, 106", "gzip, 110", "none, 111"})
-    void positionInDeletedTopicContinuesAtLogStartOffset(String compressionName, long logStartOffset) {
+    @CsvSource({
+        "none, 103, 0",
+        "gzip, 103, 0",
+        "none, 106, 0",
+        "gzip, 110, 0",
+        "none, 111, 0",
+        "none, 103, -2",
+        "lz4, 110, -86400000"
+    })
+    void positionInDeletedTopicContinuesAtLogStartOffset(
+            String compressionName, long logStartOffset, long timestampMs) {
         recreateTopic(Map.of("require.idempotence", "false"));
-        writeBatch(compressionName);
-        writeBatch(compressionName);
+        writeBatch(compressionName, timestampMs);
+        writeBatch(compressionName, timestampMs);
         scenario.checker.getDeletionChecker().recordDeletionRequest(SUCCESSOR_ID, logStartOffset);
         assertThat(scenario.connectClient(A).deleteRecords(logStartOffset))
                 .isEqualTo("logStartOffset=" + logStartOffset);
@@ -75,6 +85,22 @@ final class RecreationScenarioTest {
         }
         assertThat(scenario.connectClient(A).findEpochEnd(0)).isEqualTo(new LogPosition(0, 0).toString());
         assertThat(Errors.forCode(fetchPartition(A, 101).errorCode())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void positionInDeletedTopicContinuesAtLogStartOffsetInTheBucket() {
+        scenario = new TieredScenario(TieredScenario.UPLOADS).scenario;
+        recreateTopic(
+                Map.of("require.idempotence", "false", "remote.storage.enable", "true", "local.retention.bytes", "0"));
+        writeBatch("zstd", -2);
+        scenario.waitUntil(() -> scenario.findLog(A, SUCCESSOR_ID).getLogStartOffset() == 106);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(SUCCESSOR_ID, 103);
+        assertThat(scenario.connectClient(A).deleteRecords(103)).isEqualTo("logStartOffset=103");
+
+        // No response waits for the bucket, so the first only starts the download.
+        assertThat(fetchOffsets(A, 40)).isEmpty();
+        scenario.runForMs(500);
+        assertThat(fetchOffsets(A, 40)).containsExactly(103L, 104L, 105L);
     }
 
     @Test
@@ -149,7 +175,7 @@ final class RecreationScenarioTest {
                 .isInstanceOf(ControllerReply.Success.class);
     }
 
-    private void writeBatch(String compressionName) {
+    private void writeBatch(String compressionName, long timestampMs) {
         SimpleRecord[] records = LongStream.range(0, 5)
                 .mapToObj(_ -> new SimpleRecord(
                         0,
@@ -157,14 +183,16 @@ final class RecreationScenarioTest {
                                 .putLong(++recordCount << 32)
                                 .array()))
                 .toArray(SimpleRecord[]::new);
+        MemoryRecords batch =
+                MemoryRecords.withRecords(Compression.of(compressionName).build(), records);
+        BatchHeader.describeRecords(
+                batch.buffer(), BatchHeader.getAttributes(batch.buffer(), 0), timestampMs, timestampMs, records.length);
         ProduceRequestData request =
                 new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1_000);
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
                         .setName(TOPIC_NAME)
-                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
-                                .setRecords(MemoryRecords.withRecords(
-                                        Compression.of(compressionName).build(), records)))));
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
         KafkaTestClient client = scenario.connectClient(A);
         client.sendRequest(request, 12);
         assertThat(client.receiveProduceResult()).startsWith("offset=");

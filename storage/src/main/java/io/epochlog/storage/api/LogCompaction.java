@@ -3,6 +3,7 @@ package io.epochlog.storage.api;
 import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.record.BatchChecksum;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ public interface LogCompaction {
      * restart, a truncation or a change of this log's base epoch ends the copy. While it runs, another call for the same epoch has no effect.
      */
     void copyPrefix(int baseEpoch, long endOffset);
+
+    /**
+     * Passes {@code batches} on if they begin at {@code offset} or later, and otherwise only the first of them, without its records
+     * below that offset. The batches can be from the bucket. They are decoded on a reader thread.
+     */
+    void removeRecordsBelow(ByteBuffer batches, long offset, Consumer<ReadResult> callback);
 
     /** Like {@link PartitionLog#read}, with a checksum in place of each batch. The list is empty after a failure. */
     void readChecksums(long offset, long endOffset, int maxBytes, Consumer<List<BatchChecksum>> callback);

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,7 @@ final class BatchFilter implements AutoCloseable {
     private static final int MIN_PRODUCER_COUNT = 4;
 
     private final KeyHasher key = new KeyHasher();
-    private final RecordCursor cursor =
-            new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], BufferSupplier.create(), Integer.MAX_VALUE);
+    private final RecordCursor cursor = new RecordCursor(new byte[RecordCursor.BUFFER_BYTES], Integer.MAX_VALUE);
     private final RetriableBatches retriableBatches;
     private final int maxKeyCount;
     private final int maxProducerCount;
@@ -41,6 +39,10 @@ final class BatchFilter implements AutoCloseable {
         maxKeyCount = (int) Math.min(keyLimit, state.point() - state.cleanedOffset());
         maxProducerCount = Math.max(MIN_PRODUCER_COUNT, keyLimit / KEYS_PER_PRODUCER);
         horizon = state.horizon();
+    }
+
+    RetriableBatches getRetriableBatches() {
+        return retriableBatches;
     }
 
     /** Returns false if {@code batch} does not fit. The first one always does. */
@@ -91,7 +93,7 @@ final class BatchFilter implements AutoCloseable {
                 && retriable == RetryEvidence.isRetriable(batch, 0)) {
             return batch;
         }
-        ByteBuffer plainBatch = PartialBatches.copyRecords(batch, keptIndexes, cursor);
+        ByteBuffer plainBatch = PartialBatches.copyRecords(batch, keptIndexes);
         return retriable ? RetryEvidence.toRetriableBatch(plainBatch, RecordDigests.encodeDigests(batch)) : plainBatch;
     }
 

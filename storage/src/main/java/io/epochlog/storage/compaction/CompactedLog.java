@@ -11,6 +11,7 @@ import io.epochlog.storage.executor.StoreContext;
 import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.record.BatchChecksum;
 import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.BatchRewriter;
 import io.epochlog.storage.record.GapBatches;
 import io.epochlog.storage.record.RecordCursor;
 import io.epochlog.storage.record.RecordFormatException;
@@ -21,11 +22,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@link LogCompaction} of {@code partitionLog}, whose content is {@code log}. Confined to the state thread. */
 public record CompactedLog(
         StoreContext context, StoreJournal journal, RepairScheduler repairs, LogState log, PartitionLog partitionLog)
         implements LogCompaction {
+    private static final Logger LOG = LoggerFactory.getLogger(CompactedLog.class);
+
     @Override
     public CompactionState getState() {
         return log.getCompaction();
@@ -70,6 +75,41 @@ public record CompactedLog(
         ByteBuffer batches = RetryEvidence.toPlainBatches(read.batches());
         read.releaseBuffer();
         return new ReadResult.Batches(batches, read.appendTimes());
+    }
+
+    @Override
+    public void removeRecordsBelow(ByteBuffer batches, long offset, Consumer<ReadResult> callback) {
+        if (BatchHeader.getBaseOffset(batches, batches.position()) >= offset) {
+            callback.accept(new ReadResult.Batches(batches, List.of()));
+            return;
+        }
+        ByteBuffer batch = batches.slice(batches.position(), BatchHeader.getBatchSize(batches, batches.position()));
+        long generation = log.getGeneration();
+        context.readInBackground(
+                log.getPartitionId(),
+                ReadPriority.CONSUMER,
+                _ -> copyRecordsFrom(batch, offset),
+                remainder -> callback.accept(
+                        generation == log.getGeneration()
+                                ? new ReadResult.Batches(remainder, List.of())
+                                : ReadResult.Failure.TRUNCATED),
+                damage -> {
+                    LOG.warn("Cannot read partition={}: {}", log.getPartitionId(), damage.getMessage());
+                    callback.accept(ReadResult.Failure.DAMAGED);
+                },
+                () -> callback.accept(ReadResult.Failure.TRANSIENT));
+    }
+
+    private static ByteBuffer copyRecordsFrom(ByteBuffer batch, long offset) throws DamagedDataException {
+        long minOffsetDelta = offset - BatchHeader.getBaseOffset(batch, 0);
+        try {
+            return BatchRewriter.copyRecords(
+                    batch,
+                    BatchHeader.getBaseTimestampMs(batch, 0),
+                    (_, offsetDelta) -> offsetDelta < minOffsetDelta ? BatchRewriter.Selection.OMITTED : offsetDelta);
+        } catch (RecordFormatException e) {
+            throw createDecodingError(offset, e);
+        }
     }
 
     @Override

@@ -15,6 +15,8 @@ import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a log. It indexes the keys from the cleaned offset towards the point, rewrites the segments in which something
@@ -33,8 +35,9 @@ final class CompactionPass {
     private final Listener listener;
     private final CompactionState state;
     private final PassExecutor executor;
-    private final RetriableBatches retriableBatches;
-    private final BatchFilter filter;
+
+    /** Null once the work has ended: thousands of passes can wait for one checkpoint. */
+    private @Nullable BatchFilter filter;
 
     /** The outputs that no checkpoint has taken, by ascending offset. */
     private final List<SegmentOutput> outputs = new ArrayList<>();
@@ -52,8 +55,6 @@ final class CompactionPass {
     /** The result of a step that stops early if it finds what it looks for. */
     private record ScanResult(long endOffset, boolean stopped) {}
 
-    private boolean working = true;
-
     CompactionPass(
             StoreContext context,
             StoreJournal journal,
@@ -70,8 +71,10 @@ final class CompactionPass {
         this.listener = listener;
         state = log.getCompaction();
         executor = new PassExecutor(context, journal, log, transactions, this::cancelPass);
-        retriableBatches = new RetriableBatches(log.getHistory().getEntries());
-        filter = new BatchFilter(state, context.settings().maxCompactionKeys(), retriableBatches);
+        filter = new BatchFilter(
+                state,
+                context.settings().maxCompactionKeys(),
+                new RetriableBatches(log.getHistory().getEntries()));
     }
 
     void start() {
@@ -99,7 +102,7 @@ final class CompactionPass {
                 state.point(),
                 (batches, aborts) -> {
                     for (BatchCopy batch : batches) {
-                        if (!filter.indexBatch(batch.bytes(), aborts)) {
+                        if (!getFilter().indexBatch(batch.bytes(), aborts)) {
                             return new ScanResult(batch.getBaseOffset(), true);
                         }
                     }
@@ -119,6 +122,7 @@ final class CompactionPass {
         endOffset = indexedEndOffset;
         long startOffset = log.getLogStartOffset();
         List<Segment> segments = log.getStoredLog().listSegmentsFrom(startOffset);
+        RetriableBatches retriableBatches = getFilter().getRetriableBatches();
         executor.runStep(
                 reader -> {
                     for (Segment segment : segments) {
@@ -183,7 +187,7 @@ final class CompactionPass {
                 range.endOffset(),
                 (batches, aborts) -> {
                     for (BatchCopy batch : batches) {
-                        if (!filter.filterBatch(batch.bytes(), aborts).equals(batch.bytes())) {
+                        if (!getFilter().filterBatch(batch.bytes(), aborts).equals(batch.bytes())) {
                             return new ScanResult(batch.getBaseOffset(), true);
                         }
                     }
@@ -213,7 +217,7 @@ final class CompactionPass {
                 limitOffset,
                 (batches, aborts) -> {
                     for (BatchCopy batch : batches) {
-                        output.addBatch(batch, filter.filterBatch(batch.bytes(), aborts));
+                        output.addBatch(batch, getFilter().filterBatch(batch.bytes(), aborts));
                     }
                     return output.getEndOffset();
                 },
@@ -273,11 +277,16 @@ final class CompactionPass {
     }
 
     private void endWork() {
-        if (working) {
-            working = false;
+        if (filter != null) {
             context.threads().getProducerWorker().thread().execute(filter::close);
+            filter = null;
             listener.handleWorkEnd();
         }
+    }
+
+    /** A step may call it too, since the work ends only between steps. */
+    private BatchFilter getFilter() {
+        return Objects.requireNonNull(filter);
     }
 
     /** Retention continues during a pass. */

@@ -23,6 +23,9 @@ public final class Compactor {
     /** Bounds the work of one task while many logs wait. */
     private static final int MAX_LOGS_PER_REVIEW = 256;
 
+    /** A pass that waits for a checkpoint keeps the description of its new segments. */
+    static final int MAX_UNCOMMITTED_PASSES = 1_024;
+
     private final StoreContext context;
     private final StoreJournal journal;
     private final FileIdAllocator fileIds;
@@ -36,6 +39,7 @@ public final class Compactor {
     /** The logs whose pass is running, waits for a checkpoint, or has just failed. */
     private final Set<LogState> busyLogs = new HashSet<>();
 
+    private int uncommittedPassCount;
     private boolean working;
     private @Nullable Timer timer;
 
@@ -77,7 +81,9 @@ public final class Compactor {
     }
 
     private void startNextPass() {
-        for (int count = Math.min(waitingLogs.size(), MAX_LOGS_PER_REVIEW); count > 0 && !working; count--) {
+        for (int count = Math.min(waitingLogs.size(), MAX_LOGS_PER_REVIEW);
+                count > 0 && !working && uncommittedPassCount < MAX_UNCOMMITTED_PASSES;
+                count--) {
             LogState log = waitingLogs.removeFirst();
             if (!log.isDeleted() && log.getCompaction().isPassDue() && !tryStartPass(log)) {
                 waitingLogs.add(log);
@@ -102,6 +108,9 @@ public final class Compactor {
             return false;
         }
         working = true;
+        if (++uncommittedPassCount == MAX_UNCOMMITTED_PASSES) {
+            journal.getCheckpointer().requestCheckpoint(() -> scheduleReview(0));
+        }
         busyLogs.add(log);
         new CompactionPass(
                         context,
@@ -119,6 +128,7 @@ public final class Compactor {
 
                             @Override
                             public void handlePassEnd(boolean completed) {
+                                uncommittedPassCount--;
                                 context.loop()
                                         .scheduleMs(
                                                 completed

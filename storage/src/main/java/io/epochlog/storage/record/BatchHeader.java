@@ -19,7 +19,7 @@ public final class BatchHeader {
     private static final int PRODUCER_ID_POSITION = 43;
     private static final int PRODUCER_EPOCH_POSITION = 51;
     private static final int FIRST_SEQUENCE_POSITION = 53;
-    private static final int COMPRESSION_MASK = 0x07;
+    static final int COMPRESSION_MASK = 0x07;
     private static final int RECORD_COUNT_POSITION = 57;
 
     private BatchHeader() {}

@@ -1,5 +1,7 @@
 package io.epochlog.storage.record;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -7,11 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.xerial.snappy.SnappyOutputStream;
 
 /**
  * The compression codecs of this process. A codec whose native library cannot be loaded throws an {@link Error} at each
@@ -20,6 +24,20 @@ import org.slf4j.LoggerFactory;
 public final class CompressionCodecs {
     private static final Logger LOG = LoggerFactory.getLogger(CompressionCodecs.class);
     private static final Map<CompressionType, Optional<Compression>> CODECS = new ConcurrentHashMap<>();
+
+    /** The largest window that zstd's decoders accept by default: 128 MiB. */
+    private static final int ZSTD_WINDOW_LOG = 27;
+
+    private static final int HIGH_RATIO_LEVEL = 9;
+
+    /** Kafka's encoder takes level 9, its default, for the fast algorithm. */
+    private static final int LZ4_LEVEL = 8;
+
+    /** The code of 4 MiB, the largest block of an LZ4 frame. */
+    private static final int LZ4_BLOCK_SIZE_CODE = 7;
+
+    /** Snappy's encoder finds no match beyond this distance. Kafka's blocks have half the size. */
+    private static final int SNAPPY_BLOCK_BYTES = 64 << 10;
 
     private CompressionCodecs() {}
 
@@ -30,7 +48,7 @@ public final class CompressionCodecs {
         }
     }
 
-    public static Compression getCodec(int compressionId) throws RecordFormatException {
+    static Compression getCodec(int compressionId) throws RecordFormatException {
         if (compressionId > CompressionType.ZSTD.id) {
             throw new RecordFormatException(
                     RecordFormatException.Reason.UNSUPPORTED_CODEC,
@@ -41,6 +59,27 @@ public final class CompressionCodecs {
                 .orElseThrow(() -> new RecordFormatException(
                         RecordFormatException.Reason.UNSUPPORTED_CODEC,
                         "this broker could not load codec=" + type.name + "; its log has the cause"));
+    }
+
+    /** With {@code highRatio}, the codec uses its largest window, and takes about ten times as long. */
+    static OutputStream openOutput(int compressionId, boolean highRatio, ByteBufferOutputStream target)
+            throws IOException {
+        Compression codec = getCodec(compressionId);
+        if (!highRatio) {
+            return codec.wrapForOutput(target, RecordBatch.MAGIC_VALUE_V2);
+        }
+        return new BufferedOutputStream(
+                switch (codec.type()) {
+                    case NONE -> target;
+                    case GZIP ->
+                        Compression.gzip()
+                                .level(HIGH_RATIO_LEVEL)
+                                .build()
+                                .wrapForOutput(target, RecordBatch.MAGIC_VALUE_V2);
+                    case SNAPPY -> new SnappyOutputStream(target, SNAPPY_BLOCK_BYTES);
+                    case LZ4 -> new Lz4BlockOutputStream(target, LZ4_BLOCK_SIZE_CODE, LZ4_LEVEL, false, false);
+                    case ZSTD -> new ZstdOutputStreamNoFinalizer(target, HIGH_RATIO_LEVEL).setLong(ZSTD_WINDOW_LOG);
+                });
     }
 
     private static Optional<Compression> loadCodec(CompressionType type) {

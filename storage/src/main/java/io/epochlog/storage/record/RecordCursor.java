@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * records only with this class: Kafka's iterator allocates an object per header, and 40 KB of gzip can hold 20 million.
  *
  * <p>Each {@link #beginRecord} is followed by one call that consumes the record's <em>content</em>: its key, value and
- * headers. Confined to one thread.
+ * headers. One thread opens, reads and closes a batch.
  */
 public final class RecordCursor implements Closeable {
     public static final int BUFFER_BYTES = 16 * 1024;
@@ -28,8 +28,10 @@ public final class RecordCursor implements Closeable {
     private static final int MAX_VARINT_BYTES = 5;
     private static final int MAX_VARLONG_BYTES = 10;
 
+    /** An LZ4 frame of a few bytes can declare blocks of 4 MiB, so a codec's buffers belong to the thread, and to no cursor. */
+    private static final ThreadLocal<BufferSupplier> CODEC_BUFFERS = ThreadLocal.withInitial(BufferSupplier::create);
+
     private final byte[] buffer;
-    private final BufferSupplier codecBuffers;
     private final long maxDecompressedBytes;
     private byte[] bytes;
     private @Nullable InputStream source;
@@ -51,14 +53,13 @@ public final class RecordCursor implements Closeable {
 
     /** Opens a validated batch that fills a heap buffer. */
     public RecordCursor(ByteBuffer batch) throws RecordFormatException {
-        this(new byte[isCompressed(batch) ? BUFFER_BYTES : 0], BufferSupplier.NO_CACHING, Integer.MAX_VALUE);
+        this(new byte[isCompressed(batch) ? BUFFER_BYTES : 0], Integer.MAX_VALUE);
         openBatch(batch);
     }
 
     /** Creates a cursor for one batch after another. It decompresses through {@code buffer}. */
-    public RecordCursor(byte[] buffer, BufferSupplier codecBuffers, long maxDecompressedBytes) {
+    public RecordCursor(byte[] buffer, long maxDecompressedBytes) {
         this.buffer = buffer;
-        this.codecBuffers = codecBuffers;
         this.maxDecompressedBytes = maxDecompressedBytes;
         bytes = buffer;
     }
@@ -69,7 +70,7 @@ public final class RecordCursor implements Closeable {
         baseTimestampMs = BatchHeader.getBaseTimestampMs(batch, batch.position());
         int sizeBytes = batch.remaining() - RetryEvidence.getTrailerBytes(batch, batch.position());
         if (isCompressed(batch)) {
-            source = openSource(batch.slice(batch.position(), sizeBytes), codecBuffers, maxDecompressedBytes);
+            source = openSource(batch.slice(batch.position(), sizeBytes), maxDecompressedBytes);
             bytes = buffer;
             position = 0;
             limit = 0;
@@ -197,7 +198,7 @@ public final class RecordCursor implements Closeable {
     }
 
     /** Consumes the content, and writes the whole record for a batch with {@code newBaseTimestampMs}. */
-    public void copyRecord(long newBaseTimestampMs, int newOffsetDelta, DataOutputStream target) throws IOException {
+    void copyRecord(long newBaseTimestampMs, int newOffsetDelta, DataOutputStream target) throws IOException {
         long timestampDelta = timestampMs - newBaseTimestampMs;
         ByteUtils.writeVarint(
                 1
@@ -230,8 +231,7 @@ public final class RecordCursor implements Closeable {
         return BatchHeader.getCompressionId(batch, batch.position()) != CompressionType.NONE.id;
     }
 
-    private static InputStream openSource(ByteBuffer batch, BufferSupplier codecBuffers, long maxBytes)
-            throws RecordFormatException {
+    private static InputStream openSource(ByteBuffer batch, long maxBytes) throws RecordFormatException {
         Compression codec = CompressionCodecs.getCodec(BatchHeader.getCompressionId(batch, 0));
         ByteBuffer data = batch.duplicate().position(BatchHeader.SIZE_BYTES);
         try {
@@ -240,7 +240,7 @@ public final class RecordCursor implements Closeable {
             }
             return codec.type() == CompressionType.GZIP
                     ? new BoundedGzipInput(data)
-                    : codec.wrapForInput(data, RecordBatch.MAGIC_VALUE_V2, codecBuffers);
+                    : codec.wrapForInput(data, RecordBatch.MAGIC_VALUE_V2, CODEC_BUFFERS.get());
         } catch (RecordFormatException e) {
             throw e;
         } catch (IOException | RuntimeException e) {

@@ -13,7 +13,7 @@ import java.util.List;
  */
 public final class RetryEvidence {
     /** The attribute flags are among those that Kafka leaves unused, and that a producer cannot set. */
-    private static final int RETRIABLE_FLAG = 0x4000;
+    static final int RETRIABLE_FLAG = 0x4000;
 
     public static final int SEQUENCE_GAP_FLAG = 0x2000;
 
