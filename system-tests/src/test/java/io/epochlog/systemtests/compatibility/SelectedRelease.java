@@ -6,7 +6,9 @@ import io.epochlog.launcher.EpochlogProgram;
 import io.epochlog.launcher.NodeProgram;
 import io.epochlog.launcher.NodeSpec;
 import io.epochlog.runtime.FeatureVersion;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** Starts nodes from the previous release or from this build, as the link /opt/epochlog selects on a real machine. */
@@ -57,6 +59,12 @@ final class SelectedRelease implements NodeProgram {
                 home.resolve("lib/*").toString(),
                 "io.epochlog.server.ServerMain",
                 directory.getConfigFile(node.id()).toString());
+    }
+
+    @Override
+    public void initializeCluster(ClusterDirectory directory, ClusterSpec spec, Duration timeout)
+            throws IOException, InterruptedException {
+        EpochlogProgram.forRelease(home).initializeCluster(directory, spec, timeout);
     }
 
     @Override
