@@ -5,6 +5,7 @@ import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.AbsentTopicOffsets;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
@@ -37,6 +38,9 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 final class OffsetFetchApi {
     /** Without a controller quorum, a request is served from the local image after at most twice this time. */
     private static final int REFRESH_TIMEOUT_MS = 400;
+
+    /** The first version whose clients know {@code UNSTABLE_OFFSET_COMMIT}. */
+    private static final short UNSTABLE_OFFSET_MIN_VERSION = 7;
 
     private final ControllerChannel controller;
     private final CoordinatorPartitionRouter router;
@@ -183,6 +187,12 @@ final class OffsetFetchApi {
         if (requireStable) {
             response.topics().forEach(topic -> withholdUnstableOffsets(coordinatorPartition, request.groupId(), topic));
         }
+        if (version < UNSTABLE_OFFSET_MIN_VERSION
+                && response.topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .anyMatch(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+        }
         return response;
     }
 
@@ -200,8 +210,7 @@ final class OffsetFetchApi {
                                 .getTransactions()
                                 .getPendingOffsets()
                                 .isPending(groupId, topic.name(), partition.partitionIndex())
-                        ? describeAbsentOffset(partition.partitionIndex())
-                                .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code())
+                        ? describeUnstableOffset(partition.partitionIndex())
                         : partition)
                 .toList());
     }
@@ -225,13 +234,16 @@ final class OffsetFetchApi {
                 .toList();
         TopicMetadata topic = coordinatorPartition.getTopics().findTopic(requested.topicId(), requested.name());
         if (topic == null) {
-            Errors error = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION ? Errors.UNKNOWN_TOPIC_ID : Errors.NONE;
             return new OffsetFetchResponseTopics()
                     .setTopicId(requested.topicId())
                     .setName(requested.name())
-                    .setPartitions(indexes.stream()
-                            .map(index -> describeAbsentOffset(index).setErrorCode(error.code()))
-                            .toList());
+                    .setPartitions(
+                            version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION
+                                    ? indexes.stream()
+                                            .map(index -> describeAbsentOffset(index)
+                                                    .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()))
+                                            .toList()
+                                    : readAbsentTopic(coordinatorPartition, groupId, requested.name(), indexes));
         }
         Map<Integer, CommittedOffset> offsets = new HashMap<>(
                 coordinatorPartition.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes));
@@ -247,6 +259,20 @@ final class OffsetFetchApi {
                                 ? describeOffset(offsets.get(index))
                                 : describeAbsentOffset(index))
                         .toList());
+    }
+
+    private static List<OffsetFetchResponsePartitions> readAbsentTopic(
+            CoordinatorPartition coordinatorPartition, String groupId, String topicName, List<Integer> indexes) {
+        Map<Integer, CommittedOffset> offsets =
+                AbsentTopicOffsets.findOffsets(coordinatorPartition, groupId, topicName, indexes);
+        return indexes.stream()
+                .map(index ->
+                        offsets.containsKey(index) ? describeOffset(offsets.get(index)) : describeUnstableOffset(index))
+                .toList();
+    }
+
+    private static OffsetFetchResponsePartitions describeUnstableOffset(int partitionIndex) {
+        return describeAbsentOffset(partitionIndex).setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
     }
 
     private static OffsetFetchResponsePartitions describeOffset(CommittedOffset entry) {

@@ -54,6 +54,11 @@ public record Topic(
         return new Topic(id, getQualifiedName(), config, partitions, firstEpoch, undeleteState);
     }
 
+    /** R12: returns the offset at which every partition began, which is above those of all predecessors. */
+    public long getFirstOffset() {
+        return partitions.getFirst().getGaps().getFirstOffset();
+    }
+
     public boolean isInternal() {
         return name.equals(OFFSETS_TOPIC_NAME);
     }

@@ -38,6 +38,8 @@ final class InterruptedUndeletionCheck {
     private static final String GROUP_ID = "restoring";
     private static final long TIMEOUT_MS = 30_000;
     private static final int ROUND_COUNT = 3;
+    /** The group never commits in this partition. */
+    private static final int IDLE_PARTITION_INDEX = 1;
 
     private final SimulatedCluster cluster;
     private final ReplicaChecker checker;
@@ -69,7 +71,7 @@ final class InterruptedUndeletionCheck {
         partitionId = new PartitionId(TopicIds.generateId(cluster.getImage(), random), 0);
         // This name is valid for an undeletion also in a cluster that lacks the names of some deleted topics.
         executeRequest(() -> new ControllerRequest.CreateTopic(
-                partitionId.topicId(), partitionId.topicId().toString(), 1, 3, List.of(), settings, false));
+                partitionId.topicId(), partitionId.topicId().toString(), 2, 3, List.of(), settings, false));
     }
 
     /** Draws nothing. After a forced election, the {@link RestoreOperator} would start a recovery of its own. */
@@ -98,6 +100,10 @@ final class InterruptedUndeletionCheck {
         }
         simulation.runForMs(random.nextInt(1, 1_000));
         waitUntil("a healthy cluster", cluster::isHealthy);
+        if (getTopic().isHidden()) {
+            // A consumer that starts now uses these offsets after the undeletion.
+            checkGroupOffset(getTopic().name());
+        }
         String name = getTopic().name() + (change == Change.RENAME_TOPIC ? "-r" : "");
         int selectedId = random.nextBoolean() ? findLeaderId() : findCoordinatorId();
         boolean informsOnlySelected = random.nextBoolean();
@@ -191,7 +197,7 @@ final class InterruptedUndeletionCheck {
         executeRequest(() -> createRequest(Change.UNDELETE_TOPIC, name));
         executeRequest(() -> createRequest(Change.UNDELETE_RECORDS, name));
         waitUntil("the earliest offset", () -> checkEarliestOffset(findLeaderId(), name));
-        waitUntil("the group's offset", () -> checkGroupOffset(name));
+        waitUntil("the group's offset", () -> checkGroupOffset(name) && checkIdlePartition(name));
     }
 
     /** Returns whether the broker answered. */
@@ -207,10 +213,21 @@ final class InterruptedUndeletionCheck {
 
     /** Returns whether the coordinator answered. */
     private boolean checkGroupOffset(String name) {
-        Long offset = client.fetchGroupOffset(findCoordinatorId(), GROUP_ID, name);
+        Long offset = client.fetchGroupOffset(findCoordinatorId(), GROUP_ID, name, 0);
         if (offset != null && !possibleOffsets.contains(offset)) {
             throw createViolation(
-                    "the group has offset=" + offset + " in an undeleted topic, after committing " + possibleOffsets);
+                    "the group has offset=" + offset + " in " + (getTopic().isHidden() ? "a hidden" : "an undeleted")
+                            + " topic, after committing " + possibleOffsets);
+        }
+        return offset != null;
+    }
+
+    /** Returns whether the coordinator answered. */
+    private boolean checkIdlePartition(String name) {
+        Long offset = client.fetchGroupOffset(findCoordinatorId(), GROUP_ID, name, IDLE_PARTITION_INDEX);
+        if (offset != null && offset >= 0) {
+            throw createViolation(
+                    "the group has offset=" + offset + " without a commit in partition=" + IDLE_PARTITION_INDEX);
         }
         return offset != null;
     }

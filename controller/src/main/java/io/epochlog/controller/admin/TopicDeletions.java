@@ -131,7 +131,7 @@ public final class TopicDeletions {
                 || name.equals(Topic.OFFSETS_TOPIC_NAME)) {
             throw createRefusal("the name '" + name + "' is or was in use; choose one that was never used");
         }
-        if (topic.partitions().getFirst().getGaps().getFirstOffset() < deletedNames.minFirstOffset()
+        if (topic.getFirstOffset() < deletedNames.minFirstOffset()
                 && !name.contains(topic.id().toString())) {
             throw createRefusal(
                     "this cluster has no record of some deleted topics' names, so the new name must contain "

@@ -2,6 +2,7 @@ package io.epochlog.groups.common;
 
 import io.epochlog.metadata.DeletedNames;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -28,6 +29,7 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     private final MetadataImage image;
     private final Map<String, TopicMetadata> topicsByName = new LinkedHashMap<>();
     private final Map<Uuid, TopicMetadata> topicsById = new LinkedHashMap<>();
+    private final Map<String, Topic> lastHiddenTopicsByName = new LinkedHashMap<>();
 
     private record TopicEntry(String name, Uuid id, int partitionCount) implements TopicMetadata {
         /** The built-in assignors ignore racks. Kafka sorts the result in place. */
@@ -61,6 +63,10 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
                 topicsById.put(topicId, entry);
             }
         }
+        image.listHiddenTopics().stream()
+                .filter(topic -> topic.getUndeleteState().deletionIndex()
+                        == getDeletedNames().getDeletionIndex(topic.name()))
+                .forEach(topic -> lastHiddenTopicsByName.put(topic.name(), topic));
     }
 
     public Delta computeDelta(TopicCatalog next) {
@@ -132,6 +138,25 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     /** Returns whether the topic that clients knew by {@code topicId} is deleted for them, but still stored. */
     public boolean isHiddenOrRenamed(Uuid topicId) {
         return !topicsById.containsKey(topicId) && image.findTopic(resolveId(topicId)) != null;
+    }
+
+    /** R17: returns whether the topic is deleted for clients, and an undeletion can return it with {@code topicId}. */
+    public boolean isHidden(Uuid topicId) {
+        Topic topic = image.findTopic(resolveId(topicId));
+        return topic != null
+                && !topicsById.containsKey(topicId)
+                && topic.getClientId().equals(toUuid(topicId));
+    }
+
+    /** Returns the topic that was last deleted under {@code topicName}, if it is hidden or undeleted, and has had no successor. */
+    public @Nullable Topic findLastDeletedTopic(String topicName) {
+        Topic topic = image.findTopic(topicName);
+        if (topic == null) {
+            return lastHiddenTopicsByName.get(topicName);
+        }
+        // R12: a successor begins at the end offset of its name or above it, and every deleted topic below it.
+        MetadataRecord.PutDeletedName entry = getDeletedNames().entriesByName().get(topicName);
+        return entry != null && topic.getFirstOffset() < entry.endOffset() ? topic : null;
     }
 
     /** R16: returns whether no recovery can undo a change that this catalog shows. */

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * counts as owned, and stays in the member's responses until the member reports it. Its absence from a later report then
  * proves the revocation.
  *
- * <p>A client may never report a topic that it no longer subscribes to, so such partitions are <i>withdrawn</i> from the
+ * <p>A client may never report a topic that it no longer subscribes to, or a hidden one, so such partitions are <i>withdrawn</i> from the
  * responses. They count as owned until the member finishes a reconciliation afterwards. Confined to the group thread.
  */
 final class AssignmentAcknowledgements {
@@ -85,7 +85,7 @@ final class AssignmentAcknowledgements {
             // Kafka's timeout covers one revocation, but a deferred one only starts now. A repeated report changes
             // neither set,
             // so a member that makes no progress is still fenced.
-            machine.restartRebalanceTimeout(member, progress.withdrawn.isEmpty() ? 0 : WITHDRAWAL_TIMEOUT_MS);
+            machine.restartRebalanceTimeout(member, computeWithdrawalTimeoutMs(member, progress.withdrawn));
         }
         progressByMemberId.put(request.memberId(), progress);
         return response;
@@ -129,11 +129,27 @@ final class AssignmentAcknowledgements {
                 progress.unacknowledged,
                 partition -> !report.contains(partition)
                         && !(withdrawalComplete && progress.withdrawn.contains(partition))
-                        && !machine.getTopics().isTopicDeleted(partition.topicId()));
+                        && !isDeletedPermanently(partition.topicId()));
         progress.lastReport = progress.unacknowledged.isEmpty() ? null : report;
         List<TopicPartitions> owned = convertToRequestTopics(progress.unacknowledged);
         owned.addAll(hasReport ? request.topicPartitions() : convertToRequestTopics(report));
         request.setTopicPartitions(owned);
+    }
+
+    /** R17: a hidden topic can return with its ID, while the member still holds its partitions. */
+    private boolean isDeletedPermanently(Uuid topicId) {
+        return machine.getTopics().isTopicDeleted(topicId)
+                && !machine.getTopics().isHidden(topicId);
+    }
+
+    /** A member that has unsubscribed is not in a callback. A topic is hidden regardless of that, so the longest callback applies. */
+    private long computeWithdrawalTimeoutMs(ConsumerGroupMember member, Set<TopicIdPartition> withdrawn) {
+        if (withdrawn.isEmpty()) {
+            return 0;
+        }
+        return withdrawn.stream().anyMatch(partition -> machine.getTopics().isHidden(partition.topicId()))
+                ? Math.max(WITHDRAWAL_TIMEOUT_MS, member.rebalanceTimeoutMs())
+                : WITHDRAWAL_TIMEOUT_MS;
     }
 
     /** Omits partitions that are not the member's, so that a request cannot enlarge the retained state. */
@@ -161,7 +177,7 @@ final class AssignmentAcknowledgements {
                 progress.unacknowledged,
                 partition -> !assigned.contains(partition) && !isSubscribed(member, partition.topicId()));
         if (!progress.withdrawn.containsAll(withdrawn)) {
-            progress.withdrawalDeadlineMs = loop.getMonotonicMs() + WITHDRAWAL_TIMEOUT_MS;
+            progress.withdrawalDeadlineMs = loop.getMonotonicMs() + computeWithdrawalTimeoutMs(member, withdrawn);
         }
         progress.withdrawn = withdrawn;
         Set<TopicIdPartition> partitions = filterPartitions(

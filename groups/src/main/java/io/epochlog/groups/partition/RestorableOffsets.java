@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -49,14 +51,7 @@ public final class RestorableOffsets {
             Topic topic = topics.findStoredTopic(saved.key().topicId());
             if (topic != null && !topic.isHidden() && !topics.isUndeletionUnstable(topic)) {
                 hiddenOffsets.putValue(saved.key(), null);
-                coordinatorPartition
-                        .getWriter()
-                        .addOffsetChange(new OffsetChange(
-                                saved.key().groupId(),
-                                topic.name(),
-                                TopicCatalog.toKafkaUuid(topic.getClientId()),
-                                saved.listOffsets(),
-                                false));
+                restoreOffsets(saved, topic);
             } else if (topics.isPurgeStable(saved.key().topicId())) {
                 // Deletion evidence: the stable removal of the topic ID.
                 hiddenOffsets.putValue(saved.key(), null);
@@ -75,6 +70,31 @@ public final class RestorableOffsets {
         } else if (!coordinatorPartition.getTopics().isTopicDeleted(commit.topicId())) {
             coordinatorPartition.getWriter().addOffsetChange(commit);
         }
+    }
+
+    /**
+     * Records that the group consumed the deleted {@code topic}, so that an undeletion removes its marker. Each of {@code
+     * defaultOffsets} then applies unless its partition has an offset. Must precede {@link #reviewTopics}.
+     */
+    void recordConsumer(String groupId, Topic topic, List<CommittedOffset> defaultOffsets) {
+        SavedOffsets.Key key = new SavedOffsets.Key(groupId, topic.id());
+        Map<Integer, CommittedOffset> offsets = findHiddenOffsets(key);
+        TopicOffsets stored = coordinatorPartition.getOffsets().findTopic(groupId, topic.name());
+        if (stored != null && stored.getTopicId().equals(TopicCatalog.toKafkaUuid(topic.getClientId()))) {
+            offsets.putAll(indexCommittedOffsets(stored.listOffsets()));
+        }
+        saveOffsets(
+                hiddenOffsets,
+                key,
+                defaultOffsets.stream()
+                        .filter(entry -> !offsets.containsKey(entry.partitionIndex()))
+                        .toList());
+    }
+
+    /** Returns the offsets that an undeletion would restore, by partition index. */
+    Map<Integer, CommittedOffset> findHiddenOffsets(SavedOffsets.Key key) {
+        SavedOffsets saved = hiddenOffsets.findValue(key);
+        return indexCommittedOffsets(saved == null ? List.of() : saved.listOffsets());
     }
 
     /** Returns whether the group has committed or pending offsets that an undeletion would return. */
@@ -186,9 +206,38 @@ public final class RestorableOffsets {
         }
     }
 
+    /** The topic is not its own successor, so the marker of its deletion implies no offsets in it. */
+    private void restoreOffsets(SavedOffsets saved, Topic topic) {
+        String groupId = saved.key().groupId();
+        List<CommittedOffset> offsets = saved.listOffsets();
+        if (!offsets.isEmpty()) {
+            coordinatorPartition
+                    .getWriter()
+                    .addOffsetChange(new OffsetChange(
+                            groupId, topic.name(), TopicCatalog.toKafkaUuid(topic.getClientId()), offsets, false));
+        }
+        coordinatorPartition.getSuccessorOffsets().handleUndeletion(groupId, topic.name());
+    }
+
+    /** KafkaJS commits a negative offset for none. */
+    private static Map<Integer, CommittedOffset> indexCommittedOffsets(List<CommittedOffset> offsets) {
+        Map<Integer, CommittedOffset> offsetsByIndex = new TreeMap<>();
+        offsets.stream()
+                .filter(entry -> entry.offset() >= 0)
+                .forEach(entry -> offsetsByIndex.put(entry.partitionIndex(), entry));
+        return offsetsByIndex;
+    }
+
     private void hideOffsets(TopicOffsets stored) {
         List<CommittedOffset> offsets = stored.listOffsets();
-        saveOffsets(hiddenOffsets, createKey(stored.getGroupId(), stored.getTopicId()), offsets);
+        SavedOffsets.Key key = createKey(stored.getGroupId(), stored.getTopicId());
+        Set<Integer> impliedIndexes = findHiddenOffsets(key).keySet();
+        saveOffsets(
+                hiddenOffsets,
+                key,
+                offsets.stream()
+                        .filter(entry -> entry.offset() >= 0 || !impliedIndexes.contains(entry.partitionIndex()))
+                        .toList());
         coordinatorPartition
                 .getWriter()
                 .addOffsetChange(OffsetChange.createRemoval(

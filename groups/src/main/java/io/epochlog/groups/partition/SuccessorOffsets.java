@@ -7,7 +7,9 @@ import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.DeletionMarker;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
+import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.metadata.DeletedNames;
+import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,8 +17,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The offsets log holds the index of the last deletion whose markers it has, ahead of every later change of a group. A
  * coordinator therefore adds exactly the markers that a failed one did not commit, and no deletion waits for them.
  *
- * <p>Only the first offsets or DeleteGroups remove a marker. Markers count towards {@link OffsetMemory}, which refuses new state.
+ * <p>Only the first offsets, an undeletion of the marked topic or DeleteGroups remove a marker. Markers count towards {@link OffsetMemory}, which refuses new state.
  */
 public final class SuccessorOffsets {
     private static final long DELETION_INDEX_KEY = 0;
@@ -42,6 +46,9 @@ public final class SuccessorOffsets {
 
     /** Below feature version 4, the log cannot hold these markers. */
     private final Map<String, Set<String>> markedNamesByGroupId = new LinkedHashMap<>();
+
+    /** The catalog of the previous review; null after a load. */
+    private @Nullable TopicCatalog reviewedTopics;
 
     SuccessorOffsets(
             CoordinatorPartition coordinatorPartition, ActiveGroups groups, CoordinatorPartitionTables tables) {
@@ -55,6 +62,7 @@ public final class SuccessorOffsets {
     /** Returns the groups that a recorded deletion has marked. Must precede the removal of deleted topics' offsets. */
     Set<String> markDeletions() {
         Set<String> markedGroupIds = markRecordedDeletions();
+        reviewedTopics = coordinatorPartition.getTopics();
         if (coordinatorPartition.getTopics().mayHaveUnrecordedDeletions()) {
             for (String groupId : groups.getGroupIds()) {
                 UnrecordedDeletions.selectDeletedNames(
@@ -104,13 +112,22 @@ public final class SuccessorOffsets {
      * offsets would keep it from expiring and show a lag if it never returns.
      */
     void handleGroupStart(String groupId) {
-        listMarkers(groupId).forEach(this::tryReplaceMarker);
+        // After a load, the first review replaces the markers that no undeletion has ended.
+        if (reviewedTopics != null) {
+            listMarkers(groupId).forEach(this::tryReplaceMarker);
+        }
     }
 
     /** Must follow a commit, which shows that a group without members uses the successor. */
     void handleCommit(String groupId, String topicName) {
         if (hasMarker(groupId, topicName)) {
             tryReplaceMarker(new DeletionMarker(groupId, topicName));
+        }
+    }
+
+    void handleUndeletion(String groupId, String topicName) {
+        if (hasMarker(groupId, topicName)) {
+            removeMarker(new DeletionMarker(groupId, topicName));
         }
     }
 
@@ -156,8 +173,8 @@ public final class SuccessorOffsets {
     }
 
     /**
-     * Returns the offsets that the group's marker implies for those {@code indexes} that have none. Offset 0 is below the first
-     * offset, and so follows the log start. KafkaJS commits a negative offset for none.
+     * Returns the offsets that the group's marker implies for those {@code indexes} that have none. KafkaJS commits
+     * a negative offset for none.
      */
     public List<CommittedOffset> listFirstOffsets(String groupId, TopicMetadata topic, List<Integer> indexes) {
         if (!hasMarker(groupId, topic.name())) {
@@ -165,16 +182,12 @@ public final class SuccessorOffsets {
         }
         Map<Integer, CommittedOffset> stored =
                 coordinatorPartition.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes);
-        boolean hasInitialGap =
-                coordinatorPartition.getTopics().getGaps(topic.name(), 0).getFirstOffset() > 0;
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        Topic storedTopic = Objects.requireNonNull(topics.findStoredTopic(topics.resolveId(topic.id())));
         return indexes.stream()
                 .filter(index -> index >= 0 && index < topic.partitionCount())
                 .filter(index -> !stored.containsKey(index) || stored.get(index).offset() < 0)
-                .map(index -> new CommittedOffset(
-                        index,
-                        hasInitialGap ? 0 : coordinatorPartition.getTopics().getStartOffset(topic.id(), index),
-                        -1,
-                        ""))
+                .map(index -> createFirstOffset(storedTopic, index))
                 .toList();
     }
 
@@ -215,7 +228,8 @@ public final class SuccessorOffsets {
         }
         Set<String> markedGroupIds = new TreeSet<>();
         deletionIndex.putValue(DELETION_INDEX_KEY, deletedNames.lastDeletionIndex());
-        Stream.concat(
+        Stream.of(
+                        listMarkers().stream(),
                         groups.getGroupIds().stream()
                                 .flatMap(groupId -> getSubscribedNames(groupId).stream()
                                         .map(topicName -> new DeletionMarker(groupId, topicName))),
@@ -223,12 +237,55 @@ public final class SuccessorOffsets {
                                 .getOffsets()
                                 .streamTopics()
                                 .map(topic -> new DeletionMarker(topic.getGroupId(), topic.getTopicName())))
+                .flatMap(Function.identity())
                 .filter(marker -> deletedNames.getDeletionIndex(marker.topicName()) > markedIndex)
+                .distinct()
                 .forEach(marker -> {
+                    prepareUndeletion(marker);
                     addMarker(marker.groupId(), marker.topicName());
                     markedGroupIds.add(marker.groupId());
                 });
         return markedGroupIds;
+    }
+
+    /** R17: one marker stands for all deletions of a name, so the offsets that an earlier deletion implies move to the hidden topic. */
+    private void prepareUndeletion(DeletionMarker marker) {
+        Topic topic = coordinatorPartition.getTopics().findLastDeletedTopic(marker.topicName());
+        if (topic != null) {
+            int impliedCount = mayHaveConsumedPredecessor(marker, topic)
+                    ? topic.partitions().size()
+                    : 0;
+            coordinatorPartition
+                    .getRestorableOffsets()
+                    .recordConsumer(
+                            marker.groupId(),
+                            topic,
+                            IntStream.range(0, impliedCount)
+                                    .mapToObj(index -> createFirstOffset(topic, index))
+                                    .toList());
+        }
+    }
+
+    /** Returns true also if this coordinator may have missed both the predecessor's deletion and the creation of {@code topic}. */
+    private boolean mayHaveConsumedPredecessor(DeletionMarker marker, Topic topic) {
+        if (hasMarker(marker.groupId(), marker.topicName())) {
+            return true;
+        }
+        Uuid clientId = TopicCatalog.toKafkaUuid(topic.getClientId());
+        TopicOffsets stored = coordinatorPartition.getOffsets().findTopic(marker.groupId(), marker.topicName());
+        if (stored != null) {
+            return !stored.getTopicId().equals(clientId);
+        }
+        return topic.getFirstOffset() > 0
+                && (reviewedTopics == null || reviewedTopics.findStoredTopic(topic.id()) == null);
+    }
+
+    /** Offset 0 is below the first offset, and so follows the log start. */
+    private static CommittedOffset createFirstOffset(Topic topic, int partitionIndex) {
+        long offset = topic.getFirstOffset() > 0
+                ? 0
+                : topic.partitions().get(partitionIndex).getVisibleStartOffset();
+        return new CommittedOffset(partitionIndex, offset, -1, "");
     }
 
     private Set<String> getSubscribedNames(String groupId) {

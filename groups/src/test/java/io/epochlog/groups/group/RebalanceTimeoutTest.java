@@ -3,6 +3,7 @@ package io.epochlog.groups.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.groups.CoordinatorFixture;
+import io.epochlog.metadata.Topic;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -63,6 +64,24 @@ class RebalanceTimeoutTest {
         assertThat(assignedIndexes).isEmpty();
         assertThat(sendHeartbeatsForMs(60_000)).isEqualTo(Errors.NONE);
         assertThat(assignedIndexes).hasSize(1);
+    }
+
+    /** R17. The member is in its assignment callback, and repeats its previous report as it does after a failover. */
+    @Test
+    void keepsUnacknowledgedPartitionsOfHiddenTopic() {
+        sendHeartbeat(createFullRequest(List.of("events")).setRebalanceTimeoutMs(300_000));
+        Topic topic = fixture.hideTopic("events", 1);
+        assertThat(sendHeartbeatsForMs(60_000)).isEqualTo(Errors.NONE);
+        fixture.undeleteTopic(topic, "events");
+        ConsumerGroupHeartbeatRequestData secondRequest =
+                createFullRequest(List.of("events")).setMemberId("second").setMemberEpoch(0);
+
+        for (int round = 0; round < 10; round++) {
+            ConsumerGroupHeartbeatResponseData response = fixture.callHeartbeat(secondRequest.duplicate());
+            secondRequest.setMemberEpoch(response.memberEpoch());
+            assertThat(response.assignment().topicPartitions()).isEmpty();
+            assertThat(sendHeartbeatsForMs(1_000)).isEqualTo(Errors.NONE);
+        }
     }
 
     private void addSecondMember() {

@@ -55,7 +55,7 @@ class RestorableOffsetsTest {
         }
         Topic topic = fixture.hideTopic("events", FIRST_OFFSET);
         if (!coordinatorIsDown) {
-            assertThat(client.fetchOffsets(0, 1)).containsExactly(-1L, -1L);
+            assertThat(client.fetchOffsets(0, 1)).containsExactly(5L, 6L);
             assertThat(client.fetchOffsets()).isEmpty();
         }
         fixture.undeleteTopic(topic, name);

@@ -21,7 +21,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends single requests for partition 0 to a given broker, and runs the simulation until the response. Call it outside any
+ * Sends single requests, by default for partition 0, to a given broker, and runs the simulation until the response. Call it outside any
  * step. A result of null stands for any error or timeout.
  */
 public final class BlockingClient {
@@ -91,12 +91,12 @@ public final class BlockingClient {
     }
 
     /** Returns -1 if the group has no offset. */
-    public @Nullable Long fetchGroupOffset(int brokerId, String groupId, String topicName) {
+    public @Nullable Long fetchGroupOffset(int brokerId, String groupId, String topicName, int partitionIndex) {
         OffsetFetchRequestData request = new OffsetFetchRequestData()
                 .setGroupId(groupId)
                 .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
                         .setName(topicName)
-                        .setPartitionIndexes(List.of(0))));
+                        .setPartitionIndexes(List.of(partitionIndex))));
         return this.<OffsetFetchResponseData>callBroker(brokerId, request, 7)
                 .filter(response -> response.errorCode() == 0)
                 .map(response -> response.topics().getFirst().partitions().getFirst())

@@ -127,6 +127,12 @@ enum Mutation {
     R17_UNDELETION_LACKS_OFFSETS_AFTER_UNSTABLE_PURGE(
             "in an undeleted topic",
             Patch.overrideResult("groups.common.TopicCatalog#isPurgeStable -> isStable", true)),
+    R17_UNDELETION_FOLLOWS_ANSWER_WITHOUT_OFFSETS(
+            "in a hidden topic",
+            Patch.overrideResult("groups.partition.AbsentTopicOffsets#findOffsets -> hasMarker", false)),
+    R17_UNDELETION_COUNTS_AS_RECREATION(
+            "without a commit",
+            Patch.overrideResult("groups.partition.SuccessorOffsets#handleUndeletion -> hasMarker", false)),
     R17_UNDELETION_IS_MISSED_BY_OFFSET_FETCH(
             "in an undeleted topic",
             Patch.overrideResult("groups.OffsetFetchApi#mayOmitOffsets -> hasHiddenOffsets", false)),

@@ -56,7 +56,7 @@ final class UndeleteScenarioTest {
         assertThat(describeTopics()).isEmpty();
         assertThat(scenario.connectClient(A).fetchRecords(0, -1)).startsWith("UNKNOWN_TOPIC");
         assertThat(scenario.sendRecords(A, 1).receiveProduceResult()).isEqualTo("NOT_LEADER_OR_FOLLOWER");
-        assertThat(connectToCoordinator().fetchGroupOffset()).isEqualTo("offset=-1");
+        assertThat(connectToCoordinator().fetchGroupOffset()).isEqualTo("offset=2");
 
         callController(new ControllerRequest.Reassign(PARTITION_ID, List.of(D, B, C)));
         scenario.waitUntil(() -> scenario.getState().replicas().equals(List.of(D, B, C)));
