@@ -58,6 +58,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     private long workNanos;
     private int minInSyncCount;
     private boolean internal;
+    private boolean topicHidden;
     private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
     private long minLogStartOffset;
@@ -302,6 +303,11 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         }
     }
 
+    /** R17: an undeletion must return every record of a hidden topic, so neither retention nor compaction advances. */
+    boolean isTopicHidden() {
+        return topicHidden;
+    }
+
     @Override
     public void handleMetadata(Topic topic, PartitionState state) {
         if (hasEnded()) {
@@ -310,12 +316,13 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         config = topic.config();
         limits = BatchLimits.createFor(topic);
         internal = topic.isInternal();
+        topicHidden = topic.isHidden();
         if (remoteLog == null && config.isRemoteStorageEnabled()) {
             remoteLog = context.getRemoteStorage().openLog(this);
         }
         minInSyncCount = config.getMinInSyncReplicas();
         getLog().setMaxTimestampAheadMs(config.getMaxTimestampAheadMs());
-        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit() && !topic.isHidden());
+        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit() && !topicHidden);
         // A reassignment appends its replicas to the assignment, so the first three are never new, also if the count is
         // unknown.
         throttledBrokerIds = state.targetReplicas().isEmpty()

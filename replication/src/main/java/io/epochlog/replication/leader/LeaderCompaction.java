@@ -57,7 +57,7 @@ final class LeaderCompaction {
     @Nullable
     Runnable findDueChange(long nowMs) {
         TopicConfig config = leader.getConfig();
-        if (!config.isCompacted() || !leader.isEpochCommitted()) {
+        if (!config.isCompacted() || leader.isTopicHidden() || !leader.isEpochCommitted()) {
             return null;
         }
         CompactionState state = compaction.getState();

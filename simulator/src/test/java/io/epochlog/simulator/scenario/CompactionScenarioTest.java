@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -82,6 +83,21 @@ final class CompactionScenarioTest {
         commitRecords(A, "a=1", "a=2");
         scenario.runForMs(5_900);
         assertThat(readRecords(A)).containsExactly("a=1", "a=2");
+        awaitRecords("a=2");
+    }
+
+    /** R17. */
+    @Test
+    void keepsRecordsWhileTopicIsHidden() {
+        startCluster(Map.of(
+                "min.compaction.lag.ms", "6000", "max.compaction.lag.ms", "6000", "undelete.retention.ms", "86400000"));
+        commitRecords(A, "a=1", "a=2");
+        String name = scenario.getImage().findTopic(Scenario.TOPIC_ID).name();
+        scenario.callController(A, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID));
+        scenario.runForMs(20_000);
+        assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(List.of("a=1", "a=2"));
+
+        scenario.callController(A, new ControllerRequest.UndeleteTopic(Scenario.TOPIC_ID, name, new UUID(1, 1)));
         awaitRecords("a=2");
     }
 
