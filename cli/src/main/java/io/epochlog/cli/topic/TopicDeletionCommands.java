@@ -10,6 +10,7 @@ import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.HiddenTopic;
+import io.epochlog.runtime.FeatureVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -83,11 +84,28 @@ final class TopicDeletionCommands {
                 throw new CommandException("--id names a topic that is already deleted, so it needs --purge");
             } else {
                 TopicQueries.describeTopic(admin, name);
+                requireUndeleteSupport(admin);
                 admin.deleteTopics(List.of(name)).all().get();
                 output.print(
                         Map.of("deleted", name),
                         () -> "Deleted topic " + name
                                 + ". Until its undelete.retention.ms has passed, 'epochlog topic undelete' restores it.");
+            }
+        }
+
+        /**
+         * A controller before release 0.4.0 deletes for good. From feature version 4, brokers state it as the epoch of their features,
+         * which needs no permission.
+         */
+        private static void requireUndeleteSupport(Admin admin) throws ExecutionException, InterruptedException {
+            if (admin.describeFeatures()
+                            .featureMetadata()
+                            .get()
+                            .finalizedFeaturesEpoch()
+                            .orElse(0L)
+                    < FeatureVersion.V4) {
+                throw new CommandException(
+                        "nothing was deleted, because a deletion needs featureVersion=4; upgrade every node, and run `epochlog cluster finalize-upgrade`");
             }
         }
 

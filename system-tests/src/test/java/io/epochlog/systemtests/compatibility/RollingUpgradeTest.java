@@ -93,6 +93,10 @@ class RollingUpgradeTest {
 
     @Test
     void rollsBackBeforeFinalization() throws Exception {
+        if (previousFeatureVersion < FeatureVersion.V4) {
+            // The previous controller would delete the topic for good.
+            control.runCommand("topic", "delete", BULK_TOPIC).assertFailure("finalize-upgrade");
+        }
         try (VerifiedLoad load = new VerifiedLoad(fixture)) {
             restartNodes(load, Release.CURRENT, NODE_IDS);
             storeSnapshotWithSkippedSequences();
