@@ -58,7 +58,6 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
     private long workNanos;
     private int minInSyncCount;
     private boolean internal;
-    private boolean topicHidden;
     private List<Integer> throttledBrokerIds = List.of();
     private long logStartBarrier;
     private long minLogStartOffset;
@@ -303,11 +302,6 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         }
     }
 
-    /** R17: an undeletion must return every record of a hidden topic, so neither retention nor compaction advances. */
-    boolean isTopicHidden() {
-        return topicHidden;
-    }
-
     @Override
     public void handleMetadata(Topic topic, PartitionState state) {
         if (hasEnded()) {
@@ -316,13 +310,12 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         config = topic.config();
         limits = BatchLimits.createFor(topic);
         internal = topic.isInternal();
-        topicHidden = topic.isHidden();
         if (remoteLog == null && config.isRemoteStorageEnabled()) {
             remoteLog = context.getRemoteStorage().openLog(this);
         }
         minInSyncCount = config.getMinInSyncReplicas();
         getLog().setMaxTimestampAheadMs(config.getMaxTimestampAheadMs());
-        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit() && !topicHidden);
+        leaderSet.getRetention().setEnabled(this, config.hasRetentionLimit() && !topic.isHidden());
         // A reassignment appends its replicas to the assignment, so the first three are never new, also if the count is
         // unknown.
         throttledBrokerIds = state.targetReplicas().isEmpty()

@@ -1,6 +1,7 @@
 package io.epochlog.replication.leader;
 
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.storage.api.LogCompaction;
@@ -57,7 +58,7 @@ final class LeaderCompaction {
     @Nullable
     Runnable findDueChange(long nowMs) {
         TopicConfig config = leader.getConfig();
-        if (!config.isCompacted() || leader.isTopicHidden() || !leader.isEpochCommitted()) {
+        if (!config.isCompacted() || isTopicHidden() || !leader.isEpochCommitted()) {
             return null;
         }
         CompactionState state = compaction.getState();
@@ -70,6 +71,14 @@ final class LeaderCompaction {
                 compaction.setState(advanceHorizon(compaction.getState().raisePoint(point), config, nowMs));
             }
         };
+    }
+
+    /** R17: an undeletion must return every record of a hidden topic. */
+    private boolean isTopicHidden() {
+        Topic topic = context.controller()
+                .getImage()
+                .findTopic(leader.getPartitionId().topicId());
+        return topic == null || topic.isHidden();
     }
 
     private long findDuePoint(CompactionState state, TopicConfig config, long nowMs) {
