@@ -7,6 +7,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The append path and the flush on one core, second attempt](append-path.md)
 - [Replay, rebuild, rebalance and scrub beside live traffic](background-transfers.md)
 - [Throughput under a backlog](backlog-collapse.md)
+- [Where the time goes at full size, in 0.4.0](full-size-0.4.0.md)
 - [The baseline](baseline.md)
 - [The benchmark driver](benchmark-driver.md)
 - [Broker speed: what was tried after the baseline](broker-speed.md)
