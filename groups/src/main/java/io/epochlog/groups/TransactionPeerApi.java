@@ -41,6 +41,10 @@ record TransactionPeerApi(ControllerChannel controller, CoordinatorPartitionRout
         PendingRequest<TransactionReply> pending = TransactionApi.createRequest(
                 id,
                 coordinator -> {
+                    if (request.isRefusalReport()) {
+                        coordinator.markRollbackOnly(id, request.producer());
+                        return TransactionReply.ENDED;
+                    }
                     Transaction transaction = request.adding()
                             ? coordinator.addPartitions(id, request.producer(), List.of(request.partitionId()))
                             : coordinator.verifyPartition(id, request.producer(), request.partitionId());

@@ -115,6 +115,11 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     }
 
     @Override
+    public boolean isTopicHiddenOrPurged(PartitionId id) {
+        return coordinatorPartition.getTopics().findTopicName(id.topicId()) == null;
+    }
+
+    @Override
     public int getLastForcedEpoch() {
         return coordinatorPartition.getTopics().getLastForcedEpoch(partitionId);
     }

@@ -12,7 +12,8 @@ import java.util.function.ToLongFunction;
  *
  * @param producer the identity in its batches
  * @param partitionIds ascending; empty once all have their markers
- * @param forcedEpochSum {@link TransactionHost#sumForcedEpochs}, with each partition as it was when it was added
+ * @param forcedEpochSum {@link TransactionHost#sumForcedEpochs}, with each partition as it was when it was added. A commit
+ *     requires that the current sum is not higher, so a negative value makes the transaction rollback-only, also for release 0.4.0.
  */
 public record Transaction(
         long number,
@@ -21,6 +22,8 @@ public record Transaction(
         long startTimeMs,
         List<PartitionId> partitionIds,
         long forcedEpochSum) {
+    private static final long ROLLBACK_ONLY_SUM = Long.MIN_VALUE;
+
     /** Ordinals are stored: append only. */
     public enum Outcome {
         UNDECIDED,
@@ -47,6 +50,10 @@ public record Transaction(
 
     Transaction withOutcome(Outcome newOutcome) {
         return new Transaction(number, producer, newOutcome, startTimeMs, partitionIds, forcedEpochSum);
+    }
+
+    Transaction withRollbackOnly() {
+        return new Transaction(number, producer, outcome, startTimeMs, partitionIds, ROLLBACK_ONLY_SUM);
     }
 
     Transaction withPartitions(List<PartitionId> newPartitionIds) {

@@ -176,10 +176,28 @@ public final class TransactionCoordinator {
     /** Returns the ongoing transaction, which must include the partition. */
     public Transaction verifyPartition(String id, ProducerIdentity claimed, PartitionId partitionId) {
         Transaction ongoing = getCheckedRegistration(id, claimed).findOngoingTransaction();
-        if (ongoing == null || !ongoing.containsPartition(partitionId)) {
-            throw Errors.INVALID_TXN_STATE.exception();
+        if (ongoing != null && ongoing.containsPartition(partitionId)) {
+            return ongoing;
         }
-        return ongoing;
+        // The client added the partition by name, so the batch can be for the successor of a topic in the transaction.
+        // Any other
+        // batch is a delayed one of an earlier transaction.
+        if (ongoing != null && ongoing.partitionIds().stream().anyMatch(host::isTopicHiddenOrPurged)) {
+            markRollbackOnly(id, claimed);
+        }
+        throw Errors.INVALID_TXN_STATE.exception();
+    }
+
+    /**
+     * Makes the commit of the ongoing transaction fail, since one of its batches was refused. The epoch stays, because a client of
+     * protocol version 1 could otherwise not abort and continue.
+     */
+    public void markRollbackOnly(String id, ProducerIdentity claimed) {
+        ProducerRegistration known = getCheckedRegistration(id, claimed);
+        Transaction ongoing = known.findOngoingTransaction();
+        if (ongoing != null) {
+            registrations.putRegistration(known.withTransaction(ongoing.withRollbackOnly(), clock.getWallClockMs()));
+        }
     }
 
     /**
@@ -208,7 +226,7 @@ public final class TransactionCoordinator {
             ongoing = createTransaction(known);
         }
         if (outcome == Outcome.COMMITTED && host.sumForcedEpochs(ongoing.partitionIds()) > ongoing.forcedEpochSum()) {
-            // A partition that has lost all of the transaction's batches cannot report that itself.
+            // It is rollback-only, or a partition may have lost all of its batches, and cannot report that itself.
             forceAbort(known, ongoing, true);
             throw Errors.PRODUCER_FENCED.exception();
         }

@@ -77,6 +77,11 @@ final class CoordinatorHost implements TransactionHost {
     }
 
     @Override
+    public boolean isTopicHiddenOrPurged(PartitionId partitionId) {
+        return false;
+    }
+
+    @Override
     public int getLastForcedEpoch() {
         return -1;
     }

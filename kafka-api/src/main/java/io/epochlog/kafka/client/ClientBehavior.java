@@ -13,6 +13,8 @@ public enum ClientBehavior {
     RETRIES_EVERY_BATCH,
     /** Sends no later batch of a partition while an earlier one waits for its retry. */
     RETRIES_IN_ORDER,
+    /** Splits a batch of several records after MESSAGE_TOO_LARGE, and sends the parts. */
+    SPLITS_OVERSIZED_BATCHES,
     /** Writes to topics that it names itself, and reports no failure while they do not exist. */
     NEEDS_TOPIC_CREATION,
     /** Reuses sequences, and keeps the timestamps of every retry. docs/internals/producers.md has the rules. */

@@ -22,6 +22,7 @@ import static io.epochlog.kafka.client.ClientBehavior.RETURNS_TO_LEADER;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY;
 import static io.epochlog.kafka.client.ClientBehavior.SENDS_EMPTY_PRODUCE;
 import static io.epochlog.kafka.client.ClientBehavior.SKIPS_LINGER_WITHOUT_BUFFERS;
+import static io.epochlog.kafka.client.ClientBehavior.SPLITS_OVERSIZED_BATCHES;
 import static io.epochlog.kafka.client.ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.TOLERATES_OMITTED_BROKERS;
 
@@ -57,12 +58,17 @@ public final class ClientProfile {
             new Rule(
                     matchName("apache-kafka-java"),
                     RETRIES_IN_ORDER,
+                    SPLITS_OVERSIZED_BATCHES,
                     REPEATS_AFTER_DISCONNECT,
                     RETURNS_TO_LEADER,
                     ABANDONS_BOOTSTRAP_SERVERS,
                     SKIPS_LINGER_WITHOUT_BUFFERS,
                     MERGES_LISTINGS,
                     ACCEPTS_CLUSTER_LISTING),
+            // Java sends no name before version 2.4.
+            new Rule(
+                    matchName("").and(matchClientId("producer-\\d+|.*-StreamThread-.*-producer")),
+                    SPLITS_OVERSIZED_BATCHES),
             // Lag exporters that use sarama describe each group at the broker that listed it.
             new Rule(
                     matchName("sarama").or(matchClientId("sarama")),

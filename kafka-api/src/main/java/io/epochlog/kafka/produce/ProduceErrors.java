@@ -32,6 +32,10 @@ public final class ProduceErrors {
     static final ApiError UNCONFIRMED_PRODUCER_ID = new ApiError(
             Errors.NOT_ENOUGH_REPLICAS, "the controller has not confirmed the owner of the producer ID yet");
 
+    static final ApiError UNREPORTED_REFUSAL = new ApiError(
+            Errors.NOT_ENOUGH_REPLICAS,
+            "the batch was refused, and its transaction coordinator has not noted that yet");
+
     private ProduceErrors() {}
 
     /** Returns null for a committed batch. */

@@ -19,6 +19,7 @@ import io.epochlog.replication.api.AppendCallback;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RecordSummary;
+import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionalBatch;
 import io.epochlog.runtime.StageSampler;
 import io.epochlog.storage.producer.GapEvidence;
@@ -256,9 +257,18 @@ final class ProduceOperation implements ResponseFrame {
                     validationError != null || entry == null ? validationError : findRefusal(entry.topic(), batch);
             if (refusal != null) {
                 refuseBatch(entry == null ? null : entry.topic(), refusal);
-                if (refusal.error().exception() instanceof RetriableException) {
+                boolean transactionalHeader = transactionalId != null
+                        && batch.remaining() >= BatchHeader.SIZE_BYTES
+                        && TransactionBatches.isTransactional(batch, batch.position());
+                if (transactionalHeader || refusal.error().exception() instanceof RetriableException) {
                     // The leader has not seen this batch, and must not skip it when its successors are repeated.
                     exchange.getSession().renewConnectionId();
+                }
+                if (transactionalHeader) {
+                    producerId = BatchHeader.getProducerId(batch, batch.position());
+                    producerEpoch = BatchHeader.getProducerEpoch(batch, batch.position());
+                    recordCount = BatchHeader.getOffsetCount(batch, batch.position());
+                    reportFinalError();
                 }
             } else if (entry == null) {
                 boolean deleted = context.getImage().isDeletedForClients(topicKey.getId());
@@ -400,8 +410,35 @@ final class ProduceOperation implements ResponseFrame {
             if (status != AppendResult.Status.COMMITTED) {
                 resetResult(topicKey, partitionIndex);
                 handleFailure(status, topic);
+                // In protocol version 1, a batch outside the transaction can be a delayed one, which the coordinator
+                // has judged.
+                if (transactional && (epochPerTransaction || status != AppendResult.Status.NO_TRANSACTION)) {
+                    reportFinalError();
+                }
             }
             completePart();
+        }
+
+        /** Holds a final error until the batch's transaction cannot commit, and replaces it if the coordinator does not answer. */
+        private void reportFinalError() {
+            Errors error = Errors.forCode(errorCode);
+            if (error.exception() instanceof RetriableException
+                    || (error == Errors.MESSAGE_TOO_LARGE
+                            && recordCount > 1
+                            && profile.hasBehavior(ClientBehavior.SPLITS_OVERSIZED_BATCHES))) {
+                return;
+            }
+            openPartCount++;
+            context.participants()
+                    .reportRefusal(
+                            new ProducerIdentity(producerId, producerEpoch),
+                            Objects.requireNonNull(transactionalId),
+                            rollbackOnly -> {
+                                if (!rollbackOnly) {
+                                    setError(ProduceErrors.UNREPORTED_REFUSAL);
+                                }
+                                completePart();
+                            });
         }
 
         private AppendResult.Status applyRetryOrder(Topic targetTopic, AppendResult.Status status) {

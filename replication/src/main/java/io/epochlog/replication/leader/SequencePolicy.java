@@ -9,6 +9,7 @@ import io.epochlog.replication.append.WaitingBatch;
 import io.epochlog.runtime.ActiveClock;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.ProducerBatch;
+import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.SequenceCheck;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RetryEvidence;
@@ -32,6 +33,7 @@ final class SequencePolicy {
     private static final Decision APPEND = new Decision.Append();
     private static final Decision COMPARE = new Decision.Compare();
     private static final Decision RETRY = new Decision.Retry();
+    private static final BatchMatch NO_SHARED_SEQUENCES = new BatchMatch.Absent(false);
 
     /** What to do with a batch. */
     sealed interface Decision {
@@ -90,6 +92,9 @@ final class SequencePolicy {
                         ? decideByContent(attempt, check, match)
                         : failBatch(attempt, Status.CONFLICT);
             }
+            if (mayStartDistantEpoch(waiting, check) && match.equals(NO_SHARED_SEQUENCES)) {
+                return decideNewRecords(attempt, ProducerEntry.NEXT);
+            }
             return attempt.repeated() ? decideNewRecords(attempt, check) : requestRetry(attempt);
         }
         if (followsKnownBatches(check) && !startsHigherEpoch(waiting.bytes())) {
@@ -115,7 +120,9 @@ final class SequencePolicy {
         boolean repeated = knownState != null
                 && knownState.isRepeated(ProducerBatch.readFrom(waiting.bytes()), waiting.connectionId());
         // The missing batch is usually still to be retried.
-        return check instanceof SequenceCheck.Gap && !repeated ? requestRetry(beginAttempt(waiting)) : COMPARE;
+        return check instanceof SequenceCheck.Gap && !repeated && !mayStartDistantEpoch(waiting, check)
+                ? requestRetry(beginAttempt(waiting))
+                : COMPARE;
     }
 
     /** Notes a batch that needs no decision. It can fill a gap, so the producer's higher batches are not repeated. */
@@ -159,13 +166,37 @@ final class SequencePolicy {
      * been aborted, so its records do not stand for the batch.
      */
     private boolean isOutsideTransaction(WaitingBatch waiting, BatchMatch match) {
-        if (match instanceof BatchMatch.Unreadable
-                || !TransactionBatches.isTransactional(
-                        waiting.bytes(), waiting.bytes().position())) {
+        if (match instanceof BatchMatch.Unreadable || !isTransactional(waiting)) {
             return false;
         }
-        TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(waiting.getProducerId());
+        TransactionRange open = findOpenTransaction(waiting);
         return open == null || (match instanceof BatchMatch.Stored stored && stored.endOffset() <= open.firstOffset());
+    }
+
+    /** The log takes a distant producer epoch for a gap, but the coordinator has verified the epoch of a transactional batch. */
+    private boolean mayStartDistantEpoch(WaitingBatch waiting, SequenceCheck check) {
+        return check instanceof SequenceCheck.Gap
+                && isTransactional(waiting)
+                && BatchHeader.getFirstSequence(waiting.bytes(), waiting.bytes().position()) == 0
+                && findOpenTransaction(waiting) == null;
+    }
+
+    /**
+     * Returns whether a gap before the batch shows that its own transaction lacks a batch. Without an epoch per transaction, a gap
+     * before the transaction's first batch is left by an aborted one, or by the topic's predecessor, and clients never fill it.
+     */
+    private boolean isGapInsideTransaction(WaitingBatch waiting) {
+        return isTransactional(waiting)
+                && (waiting.callback().hasEpochPerTransaction() || findOpenTransaction(waiting) != null);
+    }
+
+    private @Nullable TransactionRange findOpenTransaction(WaitingBatch waiting) {
+        return leader.getLog().getTransactions().findOpenTransaction(waiting.getProducerId());
+    }
+
+    private static boolean isTransactional(WaitingBatch waiting) {
+        return TransactionBatches.isTransactional(
+                waiting.bytes(), waiting.bytes().position());
     }
 
     /** Returns whether {@code match} refers to a deleted batch of which it is unknown whether its transaction has ended. */
@@ -233,8 +264,7 @@ final class SequencePolicy {
             return requestRetry(attempt);
         }
         ByteBuffer bytes = attempt.waiting().bytes();
-        if (check instanceof SequenceCheck.Gap && TransactionBatches.isTransactional(bytes, bytes.position())) {
-            // The transaction could otherwise commit without the missing batch. After this error, clients abort it.
+        if (check instanceof SequenceCheck.Gap && isGapInsideTransaction(attempt.waiting())) {
             return failBatch(attempt, Status.CONFLICT);
         }
         Status violation = leader.findLimitViolation(bytes, attempt.waiting().callback());
@@ -255,10 +285,14 @@ final class SequencePolicy {
         return APPEND;
     }
 
-    /** A final error makes the client renumber its undecided batches, so it waits until the client has retried those. */
+    /**
+     * A final error makes the client renumber its undecided batches, so it waits until the client has retried those. It also makes a
+     * transaction rollback-only, which the conflict of a delayed copy must not do.
+     */
     private static Decision failBatch(Attempt attempt, Status status) {
         RetryState state = attempt.state();
-        if (state.hasUndecidedBatch() && !attempt.repeated()) {
+        if ((state.hasUndecidedBatch() || (status == Status.CONFLICT && isTransactional(attempt.waiting())))
+                && !attempt.repeated()) {
             return requestRetry(attempt);
         }
         state.markDecided(Long.MAX_VALUE);

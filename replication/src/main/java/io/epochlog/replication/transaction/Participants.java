@@ -79,6 +79,21 @@ public final class Participants {
     }
 
     /**
+     * Precedes the final error of a transactional batch, since some clients would commit without that batch. {@code callback} gets
+     * whether the producer's transaction can no longer commit, and never runs inside the call.
+     */
+    public void reportRefusal(ProducerIdentity producer, String transactionalId, Consumer<Boolean> callback) {
+        if (isEnabled()
+                && TransactionChannel.findCoordinatorPartition(controller.getImage(), producer.producerId()) != null) {
+            channel.sendRequest(
+                    TransactionRequest.Verify.createRefusalReport(producer, transactionalId),
+                    reply -> callback.accept(reply.status() != TransactionReply.Status.RETRY));
+        } else {
+            loop.execute(() -> callback.accept(true));
+        }
+    }
+
+    /**
      * An operator's abort or commit, which never overrides a decision. The coordinator aborts an ongoing transaction in all partitions.
      * Only a transaction with an unknown outcome can be committed, and it ends only in this partition.
      */

@@ -2,6 +2,7 @@ package io.epochlog.replication.transaction;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.codec.WireTag;
+import java.util.UUID;
 
 /** A request between the coordinator of a transaction and the leader of one of its partitions. Each can be repeated. */
 public sealed interface TransactionRequest {
@@ -12,7 +13,19 @@ public sealed interface TransactionRequest {
     /** Asks whether the producer may write to the partition. With {@code adding}, the partition first joins the transaction. */
     @WireTag(1)
     record Verify(ProducerIdentity producer, PartitionId partitionId, String transactionalId, boolean adding)
-            implements TransactionRequest {}
+            implements TransactionRequest {
+        /** No transaction includes it, so a coordinator of release 0.4.0 only refuses the request. */
+        private static final PartitionId REFUSED_BATCH_PARTITION_ID = new PartitionId(new UUID(0, 0), -1);
+
+        /** Returns the request that makes the producer's ongoing transaction rollback-only. */
+        static Verify createRefusalReport(ProducerIdentity producer, String transactionalId) {
+            return new Verify(producer, REFUSED_BATCH_PARTITION_ID, transactionalId, false);
+        }
+
+        public boolean isRefusalReport() {
+            return partitionId.equals(REFUSED_BATCH_PARTITION_ID);
+        }
+    }
 
     /** Asks for the state of a transaction that is open in the partition. */
     @WireTag(2)

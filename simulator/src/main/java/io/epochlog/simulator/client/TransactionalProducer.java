@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One instance of a {@link TransactionalActor}: reads its group's offset, writes records and the next offset in a transaction,
- * and repeats until it is fenced. It also aborts, gives up on batches, and stalls beyond its timeout.
+ * and repeats until it is fenced. It also aborts, gives up on batches, sends oversized ones, and stalls beyond its timeout.
  */
 final class TransactionalProducer {
 
@@ -183,7 +183,9 @@ final class TransactionalProducer {
             throw owner.createViolation("Produce of " + this + " got error=" + error);
         } else if (writes.stream().allMatch(TransactionalWrite::isAcknowledged)) {
             writes.clear();
-            if (random.nextInt(3) == 0) {
+            if (drawFault(8)) {
+                writeOversizedBatch(owner);
+            } else if (random.nextInt(3) == 0) {
                 scheduleEnd(owner);
             } else if (actor.protocolVersion == 1) {
                 sendRequest(transactionCoordinator, requests.createAddOffsets(), 0, _ -> commitGroupOffset(owner));
@@ -191,6 +193,29 @@ final class TransactionalProducer {
                 commitGroupOffset(owner);
             }
         }
+    }
+
+    /** After the refusal, librdkafka aborts and keeps its epoch, which leaves a gap in its sequences. aiokafka even commits. */
+    private void writeOversizedBatch(TransactionAttempt owner) {
+        int partitionIndex = batchesByPartition.keySet().iterator().next();
+        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                requests.producerId(),
+                requests.epoch(),
+                nextSequencesByPartition.merge(partitionIndex, 1, Integer::sum) - 1,
+                new SimpleRecord(
+                        SimulatedNode.WALL_CLOCK_ORIGIN_MS + actor.simulation.getNowMs(),
+                        new byte[ProducerActor.MAX_BATCH_BYTES]));
+        writes.add(new TransactionalWrite(actor, client, owner, partitionIndex, List.of(batch), error -> {
+            if (error == Errors.MESSAGE_TOO_LARGE || error == Errors.RECORD_LIST_TOO_LARGE) {
+                writes.clear();
+                owner.recordOutcome(false, "one of its batches was refused");
+                endTransaction(owner, random.nextBoolean(), this::scheduleTransaction);
+            } else {
+                handleWrite(owner, error);
+            }
+        }));
+        writes.getLast().sendBatches();
     }
 
     private void commitGroupOffset(TransactionAttempt owner) {

@@ -246,6 +246,14 @@ enum Mutation {
     ABORTED_BATCH_STANDS_FOR_ITS_REPETITION(
             "belongs to attemptId",
             Patch.overrideResult("replication.leader.SequencePolicy#decideBatch -> isOutsideTransaction", false)),
+    REFUSED_BATCH_ALLOWS_COMMIT(
+            "one of its batches was refused",
+            Patch.replaceCall(
+                    "groups.transaction.TransactionCoordinator#markRollbackOnly -> withRollbackOnly", (_, _) -> {})),
+    GAP_OUTLASTS_ITS_TRANSACTION(
+            "INVALID_RECORD",
+            Patch.overrideResult(
+                    "replication.leader.SequencePolicy#isGapInsideTransaction -> hasEpochPerTransaction", true)),
     FAILOVER_ABANDONS_MARKERS(
             "progress",
             Patch.overrideResult("groups.transaction.TransactionCoordinator#resumeTransactions -> isEnding", false)),
@@ -391,6 +399,8 @@ enum Mutation {
                     ABORTED_OFFSET_TAKES_EFFECT,
                     OLD_INSTANCE_IS_NOT_FENCED,
                     ABORTED_BATCH_STANDS_FOR_ITS_REPETITION,
+                    REFUSED_BATCH_ALLOWS_COMMIT,
+                    GAP_OUTLASTS_ITS_TRANSACTION,
                     FAILOVER_ABANDONS_MARKERS -> profile.withTransactions();
             default -> true;
         };

@@ -58,7 +58,7 @@ final class DeletedBatchRetryTest {
         TransactionScenario producer = startUntrackedTransaction(1);
         producer.moveLeaders(C);
 
-        assertThat(producer.sendValue(0, "charge").receiveProduceResult()).isEqualTo("INVALID_RECORD");
+        assertThat(producer.sendValueTwice(0, "charge")).isEqualTo("INVALID_RECORD");
         KafkaTestClient client = producer.scenario.connectClient(C);
         assertThat(producer.resendValue(client, 0, "charge", "added")).isEqualTo("NOT_ENOUGH_REPLICAS");
         assertThat(producer.resendValue(client, 0, "charge", "added")).isEqualTo("INVALID_RECORD");
@@ -83,7 +83,7 @@ final class DeletedBatchRetryTest {
         rebuildReplica(producer.scenario, B);
         producer.moveLeaders(B);
 
-        assertThat(producer.sendValue(0, "charge").receiveProduceResult()).isEqualTo("INVALID_RECORD");
+        assertThat(producer.sendValueTwice(0, "charge")).isEqualTo("INVALID_RECORD");
     }
 
     /** The answer to the first batch is lost, and the client sends later batches while that one waits for its retry. */

@@ -134,6 +134,13 @@ final class TransactionScenario {
         return client;
     }
 
+    /** Requires a retriable error for the first attempt, and returns the result of the second on the same connection. */
+    String sendValueTwice(int sequence, String value) {
+        KafkaTestClient client = sendValue(sequence, value);
+        assertThat(client.receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
+        return resendValue(client, sequence, value);
+    }
+
     String resendValue(KafkaTestClient client, int sequence, String... values) {
         sendBatch(client, sequence, values);
         return client.receiveProduceResult();

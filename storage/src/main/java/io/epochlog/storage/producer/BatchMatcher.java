@@ -241,7 +241,9 @@ public final class BatchMatcher {
 
     /** Returns the batch to pass to {@link #addSuccessor}, if the received one may restart the sequences of its epoch. */
     public @Nullable ProducerBatch findSuccessor() {
-        return isSkipped() && received.firstSequence() == 0 && received.epoch() > 0 ? oldestInEpoch : null;
+        return isSkipped() && received.firstSequence() == 0 && received.epoch() > 0 && !isTransactional()
+                ? oldestInEpoch
+                : null;
     }
 
     /** After a failure, sarama begins an epoch with its old sequences, and then restarts at 0 with newer records. */

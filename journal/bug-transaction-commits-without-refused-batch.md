@@ -1,0 +1,12 @@
+# A transaction committed without a refused batch
+
+**Found by** an independent tester, a model. After a topic's recreation, each commit of aiokafka succeeded with 10 of 10 debits and 0 of 10 credits.
+
+**Cause.** The broker refused the batch and relied on the client to abort. The coordinator never learned of the refusal.
+
+**Fix.** A final error is held until the transaction is [rollback-only](rollback-only-transactions.md). The gap after a recreation is [no longer refused](bug-sequence-gap-outlasts-transaction.md).
+Reading found a second path: a recreation *inside* a transaction gives `INVALID_TXN_STATE`, which aiokafka also ignores. That transaction is rollback-only too.
+
+**Cost.** A write at the coordinator per final error. An application that deliberately committed after a failed record is now fenced.
+
+**Tests.** `TransactionRefusalTest`. 26 of 60 seeds detect the mutation `REFUSED_BATCH_ALLOWS_COMMIT`.

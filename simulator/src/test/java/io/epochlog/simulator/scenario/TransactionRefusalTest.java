@@ -1,0 +1,212 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.cluster.NodeSettings;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A refused batch prevents the commit of its own transaction, and of no later one. */
+final class TransactionRefusalTest {
+    private static final String OVERSIZED_VALUE = "x".repeat(2_000);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void transactionWithRefusedBatchCannotCommitAfterFailover(int protocolVersion) {
+        TransactionScenario producer = startProducer(protocolVersion);
+        producer.writeValue(0, "debit");
+        assertThat(producer.sendValue(1, OVERSIZED_VALUE).receiveProduceResult())
+                .isEqualTo("MESSAGE_TOO_LARGE");
+        producer.writeGroupOffset(5);
+        producer.moveLeaders(C);
+
+        assertCommitFails(producer);
+    }
+
+    @Test
+    void transactionWithInvalidBatchCannotCommit() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "debit");
+        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                producer.requests.producerId(),
+                producer.requests.epoch(),
+                1,
+                new SimpleRecord(new byte[1]));
+        // The record count is wrong, and the new timestamp updates the checksum.
+        ByteBuffer bytes = batch.buffer();
+        bytes.putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, 2);
+        batch.batches().iterator().next().setMaxTimestamp(TimestampType.CREATE_TIME, 1);
+
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        client.sendRequest(producer.requests.createProduce(0, batch), 10);
+
+        assertThat(client.receiveProduceResult()).isEqualTo("INVALID_RECORD");
+        assertCommitFails(producer);
+    }
+
+    @Test
+    void refusalIsRetriableWhileTheCoordinatorIsUnavailable() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "debit");
+        producer.scenario.getNode(B).kill();
+
+        assertThat(producer.sendValue(1, OVERSIZED_VALUE).receiveProduceResult())
+                .isEqualTo("NOT_ENOUGH_REPLICAS");
+    }
+
+    @Test
+    void batchThatJavaSplitsDoesNotPreventTheCommit() {
+        TransactionScenario producer = startProducer(2);
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        client.sendSoftwareName("apache-kafka-java");
+        String value = "x".repeat(600);
+
+        assertThat(producer.resendValue(client, 0, value, value)).isEqualTo("MESSAGE_TOO_LARGE");
+        producer.writeValue(0, value);
+        producer.writeValue(1, value);
+        producer.endTransaction(true);
+
+        assertThat(producer.readCommitted(0)).hasSize(2);
+    }
+
+    /** librdkafka and aiokafka keep their epoch after the abort, and skip the refused sequences. */
+    @Test
+    void nextTransactionSkipsTheSequencesOfRefusedBatch() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "aborted");
+        assertThat(producer.sendValue(1, OVERSIZED_VALUE).receiveProduceResult())
+                .isEqualTo("MESSAGE_TOO_LARGE");
+        producer.endTransaction(false);
+
+        writeAfterGap(producer, 2, "charge");
+        assertThat(producer.sendValue(2, "charge").receiveProduceResult()).isEqualTo("offset=2");
+        producer.endTransaction(true);
+
+        assertThat(producer.readCommitted(0)).containsExactly("charge");
+    }
+
+    /** KafkaJS can retry out of order, and sets new timestamps. */
+    @Test
+    void batchThatItsSuccessorHasOvertakenPreventsTheCommit() {
+        TransactionScenario producer = startProducer(1);
+        producer.initProducer();
+        writeAfterGap(producer, 1, "second");
+
+        producer.timestampMs++;
+        assertThat(producer.sendValueTwice(0, "first")).isEqualTo("INVALID_RECORD");
+
+        assertCommitFails(producer);
+    }
+
+    @Test
+    void gapBeforeFirstBatchOfEpochPreventsTheCommit() {
+        TransactionScenario producer = startProducer(2);
+
+        assertThat(producer.sendValueTwice(1, "second")).isEqualTo("INVALID_RECORD");
+
+        assertCommitFails(producer);
+    }
+
+    @Test
+    void delayedBatchOfAbortedTransactionDoesNotPreventTheNextCommit() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "aborted");
+        producer.endTransaction(false);
+        producer.writeGroupOffset(5);
+        assertThat(producer.sendValue(1, "delayed").receiveProduceResult()).isEqualTo("INVALID_TXN_STATE");
+
+        writeAfterGap(producer, 2, "charge");
+        assertThat(producer.sendValue(1, "delayed").receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
+        producer.endTransaction(true);
+
+        assertThat(producer.readCommitted(0)).containsExactly("charge");
+    }
+
+    @Test
+    void recreatedTopicAcceptsTheNextTransaction() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "first");
+        producer.endTransaction(true);
+        recreateTopic(producer.scenario);
+
+        producer.beginTransaction();
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        assertThat(producer.resendValue(client, 1, "second")).isEqualTo("NOT_ENOUGH_REPLICAS");
+        assertThat(producer.resendValue(client, 1, "second")).startsWith("offset=");
+
+        producer.endTransaction(true);
+    }
+
+    @Test
+    void recreationInsideTransactionPreventsTheCommit() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "first");
+        recreateTopic(producer.scenario);
+
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        assertThat(producer.resendValue(client, 1, "second")).isEqualTo("INVALID_TXN_STATE");
+
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.PRODUCER_FENCED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void partitionAcceptsProducerAfterManyEpochsWithoutIt(int protocolVersion) {
+        TransactionScenario producer = startProducer(protocolVersion);
+        producer.writeValue(0, "first");
+        producer.endTransaction(true);
+        for (int index = 0; index < 1_030; index++) {
+            producer.initProducer();
+        }
+
+        producer.writeValue(0, "second");
+        assertThat(producer.sendValue(0, "second").receiveProduceResult()).isEqualTo("offset=2");
+        producer.endTransaction(true);
+
+        assertThat(producer.readCommitted(0)).containsExactly("first", "second");
+    }
+
+    private static TransactionScenario startProducer(int protocolVersion) {
+        TransactionScenario producer = new TransactionScenario(
+                protocolVersion, NodeSettings.FIXED_LEADERS, List.of(B, C, A), Map.of("max.message.bytes", "1024"));
+        producer.initProducer();
+        return producer;
+    }
+
+    private static void writeAfterGap(TransactionScenario producer, int sequence, String value) {
+        producer.beginTransaction();
+        assertThat(producer.sendValueTwice(sequence, value)).startsWith("offset=");
+    }
+
+    private static void assertCommitFails(TransactionScenario producer) {
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.PRODUCER_FENCED);
+        producer.scenario.runForMs(500);
+        assertThat(producer.readCommitted(0)).isEmpty();
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=-1");
+    }
+
+    private static void recreateTopic(ClusterScenario scenario) {
+        assertThat(scenario.connectClient(A).deleteTopic()).isEqualTo("deleted");
+        scenario.callController(
+                A,
+                new ControllerRequest.CreateTopic(
+                        new UUID(3, 3), Scenario.TOPIC_NAME, -1, -1, List.of(List.of(A, B, C)), Map.of(), false));
+        scenario.runForMs(1_000);
+    }
+}
