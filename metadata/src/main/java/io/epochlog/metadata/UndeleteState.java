@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param deletionIndex that of the name's {@link MetadataRecord.PutDeletedName} while the topic is hidden; otherwise 0
  * @param aliasIds the ID that clients got with each new name, the current one last. With an unchanged ID, a client that still
  *     had it for the old name would write to this topic instead of that name's successor
- * @param limitLoweredTimeMs when a retention limit was last lowered, or resumed by an undeletion; or 0
+ * @param limitLoweredTimeMs when a retention limit was last lowered, compaction was turned on, or an undeletion resumed them; or 0
  * @param undeletionBarrier the barrier of the last undeletion (R16), or 0
  */
 public record UndeleteState(

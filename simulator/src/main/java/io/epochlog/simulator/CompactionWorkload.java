@@ -27,6 +27,8 @@ final class CompactionWorkload {
                 "delete.retention.ms", String.valueOf(random.nextBoolean() ? 0 : random.nextInt(2_000)),
                 "min.compaction.lag.ms", String.valueOf(random.nextBoolean() ? 0 : random.nextInt(200)),
                 "max.compaction.lag.ms", String.valueOf(random.nextInt(200, 2_000)),
-                "min.cleanable.dirty.ratio", random.nextBoolean() ? "0" : "0.5");
+                "min.cleanable.dirty.ratio", random.nextBoolean() ? "0" : "0.5",
+                "segment.ms", String.valueOf(random.nextBoolean() ? 1 : random.nextInt(1, 2_000)),
+                "segment.bytes", String.valueOf(random.nextBoolean() ? 14 : random.nextInt(14, 20_000)));
     }
 }

@@ -90,11 +90,12 @@ public record TopicConfig(
         return getRetentionMs() >= 0 || getRetentionBytes() >= 0;
     }
 
-    /** Returns whether records can be due under these settings that were not under {@code previous}. */
+    /** Returns whether records can be due, or be compacted, under these settings that were not under {@code previous}. */
     public boolean hasLowerLimitThan(TopicConfig previous) {
         // As an unsigned number, -1 for no limit is the highest.
         return Long.compareUnsigned(getRetentionMs(), previous.getRetentionMs()) < 0
-                || Long.compareUnsigned(getRetentionBytes(), previous.getRetentionBytes()) < 0;
+                || Long.compareUnsigned(getRetentionBytes(), previous.getRetentionBytes()) < 0
+                || (isCompacted() && !previous.isCompacted());
     }
 
     /** Returns whether retention can be the cause of a leader's log start. */
@@ -154,6 +155,14 @@ public record TopicConfig(
 
     public long getMaxCompactionLagMs() {
         return Long.parseLong(getValue(TopicSetting.MAX_COMPACTION_LAG_MS));
+    }
+
+    public long getSegmentMs() {
+        return Long.parseLong(getValue(TopicSetting.SEGMENT_MS));
+    }
+
+    public int getSegmentBytes() {
+        return Integer.parseInt(getValue(TopicSetting.SEGMENT_BYTES));
     }
 
     public double getMinCleanableDirtyRatio() {

@@ -89,7 +89,7 @@ public enum TopicSetting {
             "log.cleaner.max.compaction.lag.ms",
             Long.toString(Long.MAX_VALUE),
             SettingType.createLong(1),
-            "Milliseconds after which a record is compacted regardless of min.cleanable.dirty.ratio."),
+            "Milliseconds after which a record is compacted regardless of the dirty ratio and segment.*."),
     MIN_CLEANABLE_DIRTY_RATIO(
             "min.cleanable.dirty.ratio",
             "log.cleaner.min.cleanable.ratio",
@@ -111,8 +111,18 @@ public enum TopicSetting {
     COMPRESSION_LZ4_LEVEL("compression.lz4.level", "compression.lz4.level", "9", SettingType.createRange(1, 17)),
     COMPRESSION_ZSTD_LEVEL(
             "compression.zstd.level", "compression.zstd.level", "3", SettingType.createRange(-131_072, 22)),
-    SEGMENT_BYTES("segment.bytes", "log.segment.bytes", "1073741824", SettingType.createInt(14)),
-    SEGMENT_MS("segment.ms", "log.roll.ms", "604800000", SettingType.createLong(1)),
+    SEGMENT_BYTES(
+            "segment.bytes",
+            "log.segment.bytes",
+            "1073741824",
+            SettingType.createInt(14),
+            "The latest bytes of a partition that compaction spares."),
+    SEGMENT_MS(
+            "segment.ms",
+            "log.roll.ms",
+            "604800000",
+            SettingType.createLong(1),
+            "Milliseconds before a partition's last append whose records compaction spares."),
     SEGMENT_JITTER_MS("segment.jitter.ms", "log.roll.jitter.ms", "0", SettingType.createLong(0)),
     SEGMENT_INDEX_BYTES("segment.index.bytes", "log.index.size.max.bytes", "10485760", SettingType.createInt(4)),
     INDEX_INTERVAL_BYTES("index.interval.bytes", "log.index.interval.bytes", "4096", SettingType.createInt(0)),

@@ -24,6 +24,9 @@ final class LeaderCompaction {
     private final List<Integer> replicaIds;
     private final int lastForcedEpoch;
 
+    /** When this leader last raised the point, or 0. */
+    private long pointTimeMs;
+
     /** Requires that the leader's epoch has started. */
     LeaderCompaction(ReplicationContext context, Leader leader, PartitionState partition) {
         this.context = context;
@@ -58,7 +61,7 @@ final class LeaderCompaction {
     @Nullable
     Runnable findDueChange(long nowMs) {
         TopicConfig config = leader.getConfig();
-        if (!config.isCompacted() || isTopicHidden() || !leader.isEpochCommitted()) {
+        if (!config.isCompacted() || !leader.isEpochCommitted() || isPaused(nowMs)) {
             return null;
         }
         CompactionState state = compaction.getState();
@@ -67,24 +70,30 @@ final class LeaderCompaction {
             return null;
         }
         return () -> {
-            if (!leader.hasEnded() && leader.getConfig().equals(config)) {
+            if (!leader.hasEnded() && leader.getConfig().equals(config) && !isPaused(nowMs)) {
+                pointTimeMs = point > compaction.getState().point() ? nowMs : pointTimeMs;
                 compaction.setState(advanceHorizon(compaction.getState().raisePoint(point), config, nowMs));
             }
         };
     }
 
     /** R17: an undeletion must return every record of a hidden topic. */
-    private boolean isTopicHidden() {
+    private boolean isPaused(long nowMs) {
         Topic topic = context.controller()
                 .getImage()
                 .findTopic(leader.getPartitionId().topicId());
-        return topic == null || topic.isHidden();
+        return topic == null || topic.isHidden() || CompactionDelays.isChangeReversible(topic, nowMs);
     }
 
     private long findDuePoint(CompactionState state, TopicConfig config, long nowMs) {
         long dirtyOffset = Math.max(state.point(), log.getLogStartOffset());
-        long limitOffset =
-                Math.min(log.getStableOffset(), findEndOfOlderRecords(nowMs, config.getMinCompactionLagMs()));
+        boolean overdue = findEndOfOlderRecords(nowMs, config.getMaxCompactionLagMs()) > dirtyOffset;
+        long sparedOffset = overdue
+                ? CompactionDelays.findOverdueLimit(log, config, nowMs)
+                : CompactionDelays.findActiveSegmentStart(log, config, nowMs);
+        long limitOffset = Math.min(
+                Math.min(log.getStableOffset(), sparedOffset),
+                findEndOfOlderRecords(nowMs, config.getMinCompactionLagMs()));
         if (limitOffset <= dirtyOffset || state.cleanedOffset() < state.point()) {
             return state.point();
         }
@@ -92,8 +101,8 @@ final class LeaderCompaction {
         boolean ratioReached = dirtyBytes
                 >= config.getMinCleanableDirtyRatio() * compaction.estimateBytes(log.getLogStartOffset(), limitOffset);
         boolean worthwhile = dirtyBytes >= context.settings().maxReadBytes()
-                || findEndOfOlderRecords(nowMs, SMALL_PASS_DELAY_MS) > dirtyOffset;
-        boolean overdue = findEndOfOlderRecords(nowMs, config.getMaxCompactionLagMs()) > dirtyOffset;
+                || (findEndOfOlderRecords(nowMs, SMALL_PASS_DELAY_MS) > dirtyOffset
+                        && nowMs - pointTimeMs >= SMALL_PASS_DELAY_MS);
         return overdue || (ratioReached && worthwhile) ? limitOffset : state.point();
     }
 

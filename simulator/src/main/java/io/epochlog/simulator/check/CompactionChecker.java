@@ -1,6 +1,7 @@
 package io.epochlog.simulator.check;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.epoch.EpochHistory;
@@ -27,6 +28,7 @@ public final class CompactionChecker {
     private final PartitionId partitionId;
     private final Map<Integer, NavigableMap<Long, ByteBuffer>> originalsByEpoch = new HashMap<>();
     private final RemovableRecords removableRecords = new RemovableRecords();
+    private final SparedRecords sparedRecords = new SparedRecords();
     private long highestPoint;
     private long highestHorizon;
 
@@ -54,16 +56,24 @@ public final class CompactionChecker {
         return highestHorizon;
     }
 
-    void recordState(CompactionState state) {
+    void recordSettings(TopicConfig config) {
+        sparedRecords.recordSettings(config);
+    }
+
+    void recordState(CompactionState state, long nowMs) {
+        if (state.point() > highestPoint && sparedRecords.isSpared(state.point(), nowMs)) {
+            throw createViolation("point=" + state.point() + " has passed records of the active segment");
+        }
         highestPoint = Math.max(highestPoint, state.point());
         highestHorizon = Math.max(highestHorizon, state.horizon());
     }
 
     /** Notes batches that a leader has just appended. */
-    void recordAppends(ByteBuffer batches) {
+    void recordAppends(ByteBuffer batches, long nowMs) {
         for (ByteBuffer batch : splitBatches(batches)) {
             getOriginals(batch).putIfAbsent(BatchHeader.getBaseOffset(batch, 0), batch);
             removableRecords.addBatch(batch);
+            sparedRecords.recordBatch(batch, nowMs);
         }
     }
 

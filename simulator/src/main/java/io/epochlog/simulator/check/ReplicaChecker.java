@@ -185,6 +185,7 @@ public final class ReplicaChecker {
                 ObservedPartition partition =
                         partitions.computeIfAbsent(partitionId, id -> new ObservedPartition(id, !topic.isInternal()));
                 partition.recordState(partitionId, state);
+                partition.committed.getCompaction().recordSettings(topic.config());
                 nameReuseChecker.addPartition(topic, partitionId, partition.committed);
                 PartitionLog log = broker.node().getStore(shardIndex).findLog(partitionId);
                 if (log == null && state.getShardIndex(broker.getBrokerId()) == shardIndex) {
@@ -297,7 +298,11 @@ public final class ReplicaChecker {
             if (leader != null && newEnd.offset() > end.offset()) {
                 recordAppends(Math.max(end.offset(), log.getLogStartOffset()));
             }
-            committed.getCompaction().recordState(log.getCompaction().getState());
+            committed
+                    .getCompaction()
+                    .recordState(
+                            log.getCompaction().getState(),
+                            cluster.getSimulation().getNowMs());
             checkDeletedRecords();
             committed.getRemovedRecords().recordLogStart(log);
             // The other checks take a pruned epoch from the committed history, and so would not notice this.
@@ -370,7 +375,9 @@ public final class ReplicaChecker {
                     : null;
             if (batches != null) {
                 deletionChecker.recordAppends(log, batches);
-                committed.getCompaction().recordAppends(batches);
+                committed
+                        .getCompaction()
+                        .recordAppends(batches, cluster.getSimulation().getNowMs());
             }
         }
 

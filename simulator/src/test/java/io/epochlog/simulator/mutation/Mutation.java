@@ -259,6 +259,11 @@ enum Mutation {
             Patch.overrideResult("groups.transaction.TransactionCoordinator#resumeTransactions -> isEnding", false)),
     COMPACTION_EXPIRES_TOMBSTONES_AT_ONCE(
             "compaction", Patch.overrideResult("storage.compaction.BatchFilter#selectRecords -> isExpired", true)),
+    COMPACTION_PASSES_ACTIVE_SEGMENT(
+            "active segment",
+            Patch.replaceCall(
+                    "replication.leader.CompactionDelays#findOverdueLimit -> getSegmentMs",
+                    (code, _) -> code.pop().lconst_0())),
     COMPACTION_APPLIES_ABORTED_RECORDS(
             "lacks the live records",
             Patch.overrideResult("storage.compaction.BatchFilter#indexBatch -> isAborted", false)),

@@ -3,6 +3,7 @@ package io.epochlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.ConsumerActor;
 import io.epochlog.simulator.client.KeyedRecords;
@@ -67,14 +68,83 @@ final class CompactionScenarioTest {
 
     @Test
     void waitsForDirtyRatio() {
+        // Only the last batch is spared.
+        startCluster(Map.of("segment.bytes", "14"));
+        commitRecords(A, "a=1", "b=1", "c=1", "x=1");
+        scenario.runForMs(65_000);
+        commitRecords(A, "a=2", "d=1");
+        scenario.runForMs(65_000);
+        assertThat(readRecords(A)).containsExactly("a=1", "b=1", "c=1", "x=1", "a=2", "d=1");
+        commitRecords(A, "e=1", "f=1");
+        awaitRecords("b=1", "c=1", "x=1", "a=2", "d=1", "e=1", "f=1");
+    }
+
+    @Test
+    void defaultSettingsSpareRecentRecords() {
         startCluster(Map.of());
-        commitRecords(A, "a=1", "b=1", "c=1");
+        commitRecords(A, "a=1", "a=2", "b=1");
         scenario.runForMs(65_000);
-        commitRecords(A, "a=2");
+        awaitRecords("a=1", "a=2", "b=1");
+    }
+
+    @Test
+    void activeSegmentEndsOnlyAtAnAppend() {
+        startCluster(Map.of("segment.ms", "10000"));
+        commitRecords(A, "a=1", "a=2");
         scenario.runForMs(65_000);
-        assertThat(readRecords(A)).containsExactly("a=1", "b=1", "c=1", "a=2");
-        commitRecords(A, "d=1", "e=1", "f=1");
-        awaitRecords("b=1", "c=1", "a=2", "d=1", "e=1", "f=1");
+        awaitRecords("a=1", "a=2");
+        commitRecords(A, "a=3");
+        awaitRecords("a=2", "a=3");
+    }
+
+    @Test
+    void maximumLagEndsTheActiveSegmentOfAnIdlePartition() {
+        startCluster(Map.of("max.compaction.lag.ms", "10000"));
+        commitRecords(A, "a=1", "a=2");
+        scenario.runForMs(9_000);
+        commitRecords(A, "a=3");
+        scenario.runForMs(4_000);
+        assertThat(readRecords(A)).containsExactly("a=2", "a=3");
+        awaitRecords("a=3");
+    }
+
+    @Test
+    void continuousWritesCauseOneSmallPassAMinute() {
+        startCluster(Map.of("segment.ms", "1000", "min.cleanable.dirty.ratio", "0"));
+        for (int second = 0; second < 240; second += 2) {
+            commitRecords(A, "a=" + second);
+            scenario.runForMs(2_000);
+        }
+        assertThat(scenario.getNode(A).getMetrics().getCount("storage_compaction_passes_total"))
+                .isBetween(1L, 3L);
+    }
+
+    /** R17. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeToCompactionIsReversibleAcrossLeaderChange(boolean changesDefault) {
+        scenario = new ClusterScenario(
+                3,
+                List.of(List.of(A, B, C)),
+                NodeSettings.FIXED_LEADERS,
+                Map.of("max.compaction.lag.ms", "1", "undelete.retention.ms", "20000"));
+        commitRecords(A, "a=1", "a=2");
+        scenario.runForMs(2_000);
+        assertThat(scenario.callController(
+                        A,
+                        changesDefault
+                                ? new ControllerRequest.AlterClusterSettings(
+                                        Map.of("log.cleanup.policy", "compact"), List.of(), false)
+                                : new ControllerRequest.AlterTopicSettings(
+                                        Scenario.TOPIC_ID, Map.of("cleanup.policy", "compact"), List.of(), false)))
+                .isInstanceOf(ControllerReply.Success.class);
+        long changeMs = scenario.simulation.getNowMs();
+        scenario.getNode(A).kill();
+        scenario.recoverBrokers(A);
+
+        scenario.runForMs(changeMs + 19_500 - scenario.simulation.getNowMs());
+        assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(List.of("a=1", "a=2"));
+        awaitRecords("a=2");
     }
 
     @Test
@@ -90,7 +160,7 @@ final class CompactionScenarioTest {
     @Test
     void keepsRecordsWhileTopicIsHidden() {
         startCluster(Map.of(
-                "min.compaction.lag.ms", "6000", "max.compaction.lag.ms", "6000", "undelete.retention.ms", "86400000"));
+                "min.compaction.lag.ms", "6000", "max.compaction.lag.ms", "6000", "undelete.retention.ms", "30000"));
         commitRecords(A, "a=1", "a=2");
         String name = scenario.getImage().findTopic(Scenario.TOPIC_ID).name();
         scenario.callController(A, new ControllerRequest.DeleteTopic(Scenario.TOPIC_ID));
@@ -98,6 +168,8 @@ final class CompactionScenarioTest {
         assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(List.of("a=1", "a=2"));
 
         scenario.callController(A, new ControllerRequest.UndeleteTopic(Scenario.TOPIC_ID, name, new UUID(1, 1)));
+        scenario.runForMs(29_000);
+        assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(List.of("a=1", "a=2"));
         awaitRecords("a=2");
     }
 
