@@ -55,7 +55,11 @@ final class InPlaceDispatcher {
             return false;
         }
         handler.getReader().rewindTopics();
-        session.startInPlace(header, handler, grants == null ? null : grants.getResponseGuard());
+        try {
+            session.startInPlace(header, handler, grants == null ? null : grants.getResponseGuard());
+        } catch (RuntimeException e) {
+            session.getContext().failConnection(session, e);
+        }
         return true;
     }
 

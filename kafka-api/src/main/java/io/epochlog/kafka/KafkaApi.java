@@ -44,6 +44,7 @@ import io.epochlog.kafka.session.SharedState;
 import io.epochlog.kafka.session.StartMode;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.replica.LocalReplicas;
+import io.epochlog.runtime.FailureGuard;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import java.util.Map;
@@ -134,18 +135,20 @@ public final class KafkaApi {
             Optional<KafkaApi> firstShard) {
         SharedState shared =
                 firstShard.map(api -> api.context.shards().getSharedState()).orElseGet(SharedState::new);
+        FailureGuard failureGuard = new FailureGuard(runtime.loop(), runtime.metrics());
         context = new BrokerContext(
                 runtime,
                 settings,
                 controller,
                 store,
-                new ImageRefresher(runtime.loop(), controller),
+                new ImageRefresher(runtime.loop(), controller, failureGuard),
                 new LeaderResolver(runtime.loop(), controller, replicas),
                 replicas.getTransactionParticipants(),
                 replicas.getRetentionChannel(),
                 replicas.findRemoteStorage(),
                 MemoryBudget.createBudget(settings, runtime.metrics()),
                 new RefusalLog(runtime, shared),
+                failureGuard,
                 new RequestLatencies(runtime.metrics()),
                 new TimerWheel(runtime.loop()),
                 new ShardRouter(runtime, controller, shared));

@@ -29,6 +29,9 @@ public interface EventLoop extends Executor {
         execute(task);
     }
 
+    /** Is told, on any thread, of an exception that a {@link FailureGuard} has contained. A simulation fails on it like on any other. */
+    default void handleContainedFailure(RuntimeException failure) {}
+
     /** Wakes a loop that sleeps between two polls, because another thread waits for it. */
     default void endPollInterval() {}
 

@@ -14,6 +14,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import io.epochlog.runtime.FailureGuard;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -105,6 +106,20 @@ class ArchitectureTest {
             "io\\.netty\\..*",
             "org\\.apache\\.kafka\\.common\\.(utils\\.Time\\.SYSTEM|Uuid\\.randomUuid\\(\\))"));
 
+    /** Kafka's iterators, builders and codecs. They throw for some valid batches, and take memory that a producer chooses. */
+    private static final Pattern RECORD_MEMBER = Pattern.compile(
+            "org\\.apache\\.kafka\\.common\\.(record\\.internal\\.(\\w*Records\\w*|\\w*Record|\\w*RecordBatch)|compress\\.\\w+)\\.[\\w<>]+\\(.*");
+
+    /** The exceptions: the codecs behind {@code RecordCursor}, writers of headers, and classes that handle only a broker's own records. */
+    private static final Map<String, String> RECORD_MEMBERS_BY_CLASS = Map.of(
+            "RecordCursor", "type|wrapForInput",
+            "CompressionCodecs", ".*",
+            "BatchSuffix", "writeHeader",
+            "GapBatches", "writeEmptyHeader",
+            "TransactionBatches", "withEndTransactionMarker|buffer",
+            "AbortedBatches", "withTransactionalRecords|buffer|<init>",
+            "OffsetsLogFormat", ".*");
+
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("/leakcheck/"))
@@ -195,6 +210,32 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyRecordCursorDecodesOrRebuildsTheRecordsOfClients() {
+        createRecordRule("storage", "replication", "tiering", "groups", "kafka", "broker", "server")
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.epochlog.storage.record")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("com.github.luben..", "org.xerial..", "net.jpountz..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void recordRuleDetectsKafkasDecoder() {
+        assertThatThrownBy(() -> createRecordRule("cli").check(CLASSES))
+                .hasMessageContaining("MemoryRecords.readableRecords");
+    }
+
+    @Test
+    void failureGuardNamesExistingPackages() {
+        assertThat(FailureGuard.STATE_PACKAGES)
+                .allMatch(prefix ->
+                        CLASSES.stream().anyMatch(type -> type.getName().startsWith(prefix)));
+    }
+
+    @Test
     void ioFreeModulesUseNoClockThreadSocketOrGlobalRandomness() {
         createPurityRule(IO_FREE_PACKAGES).check(CLASSES);
     }
@@ -204,6 +245,22 @@ class ArchitectureTest {
         assertThatThrownBy(() -> createPurityRule(expandPackages("launcher")).check(CLASSES))
                 .hasMessageContainingAll(
                         "System.nanoTime", "Thread.sleep", "ServerSocket", "ThreadLocalRandom", "Files.");
+    }
+
+    private static ArchRule createRecordRule(String... modules) {
+        return noClasses()
+                .that()
+                .resideInAnyPackage(expandPackages(modules))
+                .should()
+                .accessTargetWhere(describe("decodes or builds records", (JavaAccess<?> access) -> {
+                    String target = access.getTarget().getFullName();
+                    String allowedTarget = RECORD_MEMBERS_BY_CLASS.get(access.getOriginOwner()
+                            .getSourceCodeLocation()
+                            .getSourceFileName()
+                            .replace(".java", ""));
+                    return RECORD_MEMBER.matcher(target).matches()
+                            && (allowedTarget == null || !access.getName().matches(allowedTarget));
+                }));
     }
 
     private static ArchRule createPurityRule(String[] packages) {

@@ -50,6 +50,15 @@ final class SimulatedLoop implements EventLoop {
         return process.getNode().getWallClockMs();
     }
 
+    @Override
+    public void handleContainedFailure(RuntimeException failure) {
+        if (!process.getNode().isContainedFailureExpected()) {
+            execute(() -> {
+                throw failure;
+            });
+        }
+    }
+
     String getThreadName() {
         return threadName;
     }

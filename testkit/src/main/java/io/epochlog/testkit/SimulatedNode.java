@@ -48,6 +48,7 @@ public final class SimulatedNode {
     private @Nullable Endpoint endpoint;
     private Runnable stopListener = () -> {};
     private Predicate<RuntimeException> expectedExit = _ -> false;
+    private boolean containedFailureExpected;
     private boolean powered = true;
     private long wallClockOffsetMs;
     private long pauseStartMs;
@@ -189,6 +190,15 @@ public final class SimulatedNode {
     /** An exception that matches {@code condition} ends the process, instead of failing the simulation. */
     public void expectExit(Predicate<RuntimeException> condition) {
         expectedExit = expectedExit.or(condition);
+    }
+
+    /** Lets the node continue after an exception that it contains, as a real one does. Otherwise that fails the simulation. */
+    public void expectContainedFailures() {
+        containedFailureExpected = true;
+    }
+
+    boolean isContainedFailureExpected() {
+        return containedFailureExpected;
     }
 
     boolean isExpectedExit(RuntimeException failure) {

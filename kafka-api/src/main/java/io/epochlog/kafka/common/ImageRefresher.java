@@ -3,6 +3,7 @@ package io.epochlog.kafka.common;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FailureGuard;
 import java.util.function.Consumer;
 
 /**
@@ -16,8 +17,10 @@ public final class ImageRefresher {
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final MetadataRefresher refresher;
+    private final FailureGuard failureGuard;
 
-    public ImageRefresher(EventLoop loop, ControllerChannel controller) {
+    public ImageRefresher(EventLoop loop, ControllerChannel controller, FailureGuard failureGuard) {
+        this.failureGuard = failureGuard;
         this.loop = loop;
         this.controller = controller;
         refresher = new MetadataRefresher(controller);
@@ -28,7 +31,7 @@ public final class ImageRefresher {
         if (controller.getLastConfirmationMs() < loop.getMonotonicMs() - MAX_SILENCE_MS) {
             callback.accept(false);
         } else {
-            refresher.refreshMetadata(callback);
+            refresher.refreshMetadata(failureGuard.guardCallback("answer a request", callback));
         }
     }
 

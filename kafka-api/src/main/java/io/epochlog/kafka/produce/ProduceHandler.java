@@ -145,7 +145,7 @@ public final class ProduceHandler implements InPlaceHandler, SessionPlacement.Mo
     }
 
     /** Returns the errors by the batch's index within the request. */
-    private static Map<Integer, ApiError> validateBatches(
+    private Map<Integer, ApiError> validateBatches(
             ProduceRequestReader reader, BatchValidator validator, RecordSummaries summaries) {
         ApiError requestError = findRequestError(reader);
         Map<Integer, ApiError> errors = null;
@@ -171,7 +171,7 @@ public final class ProduceHandler implements InPlaceHandler, SessionPlacement.Mo
         return null;
     }
 
-    private static @Nullable ApiError findBatchError(BatchValidator validator, ProduceRequestReader request) {
+    private @Nullable ApiError findBatchError(BatchValidator validator, ProduceRequestReader request) {
         ByteBuffer batch = request.selectBatch();
         try {
             validator.validateBatch(batch);
@@ -180,6 +180,9 @@ public final class ProduceHandler implements InPlaceHandler, SessionPlacement.Mo
                     : null;
         } catch (InvalidBatchException e) {
             return e.toApiError();
+        } catch (RuntimeException e) {
+            context.failureGuard().containFailure("validate a batch", e);
+            return new ApiError(Errors.INVALID_RECORD, "the broker cannot validate the batch; its log has the cause");
         }
     }
 }

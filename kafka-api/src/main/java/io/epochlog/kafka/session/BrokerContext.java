@@ -11,6 +11,7 @@ import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FailureGuard;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ public record BrokerContext(
         @Nullable RemoteStorage remoteStorage,
         MemoryBudget budget,
         RefusalLog refusals,
+        FailureGuard failureGuard,
         RequestLatencies latencies,
         TimerWheel timers,
         ShardRouter shards) {
@@ -71,7 +73,16 @@ public record BrokerContext(
 
     /** Sends a query on a client's behalf. Changes go through a {@link ChangeForwarder}. */
     public void sendToController(ControllerRequest request, int clientTimeoutMs, Consumer<ControllerReply> callback) {
-        controller.sendRequest(request, selectControllerTimeoutMs(clientTimeoutMs), callback);
+        controller.sendRequest(
+                request,
+                selectControllerTimeoutMs(clientTimeoutMs),
+                failureGuard.guardCallback("answer a request", callback));
+    }
+
+    /** Closes the connection on which {@code failure} has occurred, unless that must stop the process. Call on the connection's shard. */
+    public void failConnection(Session session, RuntimeException failure) {
+        failureGuard.containUnlessStateIsAffected("answer " + session.describeClient(), failure);
+        session.closeConnection();
     }
 
     /** A {@code clientTimeoutMs} that is not positive selects the default. */

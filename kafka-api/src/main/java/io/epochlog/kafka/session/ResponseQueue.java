@@ -83,7 +83,12 @@ final class ResponseQueue {
                 return;
             }
             writesSinceBypass = bypassDue ? 0 : writesSinceBypass + 1;
-            sentBytes += queue.removeFirst().sendDueResponses();
+            Session session = queue.removeFirst();
+            try {
+                sentBytes += session.sendDueResponses();
+            } catch (RuntimeException e) {
+                session.getContext().failConnection(session, e);
+            }
         }
         taskPending = getLength() > 0;
         if (taskPending) {

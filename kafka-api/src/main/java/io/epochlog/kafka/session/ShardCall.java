@@ -90,8 +90,15 @@ public record ShardCall(Session session, BrokerContext origin, BrokerContext own
                 .submitRead(onEnd -> continueOnOwner(() -> read.accept(() -> continueOnOrigin(onEnd)))));
     }
 
-    private static Runnable bindToImage(BrokerContext source, BrokerContext target, Runnable task) {
+    private Runnable bindToImage(BrokerContext source, BrokerContext target, Runnable task) {
         long imageIndex = source.getImage().getIndex();
-        return () -> target.shards().awaitImage(imageIndex, task);
+        return () -> target.shards().awaitImage(imageIndex, () -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                target.failureGuard().containUnlessStateIsAffected("answer a request", e);
+                target.shards().executeOn(origin.runtime().shardIndex(), session::closeConnection);
+            }
+        });
     }
 }

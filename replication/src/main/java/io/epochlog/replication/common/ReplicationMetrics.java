@@ -22,6 +22,7 @@ public final class ReplicationMetrics {
     public final Metrics.Counter compactionRebuilds;
     public final Metrics.Counter duplicateBatches;
     public final Metrics.Counter appendedRecords;
+    public final Metrics.Counter refusedEntries;
     public final Metrics.Counter catchUpBytes;
     public final Metrics.Counter throttledBytes;
     public final Metrics.Histogram replicateStage;
@@ -48,6 +49,8 @@ public final class ReplicationMetrics {
                 "committed_truncations_total", "Truncations below the high watermark, after a forced election.");
         compactionRebuilds = metrics.createCounter(
                 "compaction_rebuilds_total", "Logs rebuilt because they ended below a compaction horizon.");
+        refusedEntries = metrics.createCounter(
+                "follower_refusals_total", "Fetches of one partition that ended because the leader sent invalid data.");
         snapshotInstalls =
                 metrics.createCounter("log_snapshot_installs_total", "Logs rebuilt from a leader's log start.");
         duplicateBatches =

@@ -8,9 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** Joins the parts that a {@code LargeBatchSender} sends on one connection. Confined to the state thread. */
 final class BatchAssembler {
     /** Release 0.4.0 compacted a batch to about the size of its uncompressed records, which can exceed 64 MiB. */
-    static final int MAX_BATCH_BYTES = 128 << 20;
+    private static final int MAX_BATCH_BYTES = 128 << 20;
 
     private @Nullable ByteBuffer batch;
+
+    void discardBatch() {
+        batch = null;
+    }
 
     /** Returns the batch if {@code part} completes it, and otherwise null. */
     @Nullable

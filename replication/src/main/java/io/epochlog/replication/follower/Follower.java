@@ -53,6 +53,8 @@ public final class Follower extends PrefetchBatch.Target implements Role {
     private @Nullable FollowerCompaction compaction;
     /** Null unless a consumer has asked this follower since its fetch began. */
     private @Nullable FollowerReads reads;
+    /** Null until it refuses a message. */
+    private @Nullable RefusalBackoff refusals;
 
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
@@ -104,6 +106,9 @@ public final class Follower extends PrefetchBatch.Target implements Role {
 
     /** Adds the request that the current phase calls for, after a change of phase or on a new connection. */
     void addRequest(List<FollowerMessage.EpochLookup> lookups, List<FollowerMessage.FetchStart> starts) {
+        if (refusals != null) {
+            refusals.cancelRetry();
+        }
         if (phase instanceof Searching(TruncationSearch search)) {
             lookups.add(new FollowerMessage.EpochLookup(
                     handle, log.getPartitionId(), getEpoch(), search.listLookupEpochs()));
@@ -113,6 +118,19 @@ public final class Follower extends PrefetchBatch.Target implements Role {
             }
             starts.add(new FollowerMessage.FetchStart(handle, log.getPartitionId(), getEpoch(), log.getEndPosition()));
         }
+    }
+
+    /**
+     * Does for this partition what a new connection does for all. R5: the leader learns of the old handle's end no later than of the
+     * next acknowledgement, which therefore does not cover the refused entry.
+     */
+    void restartAfterRefusal(MalformedDataException cause) {
+        handle = session.replaceHandle(handle, getEpoch());
+        endReads();
+        if (refusals == null) {
+            refusals = new RefusalBackoff(context, log.getPartitionId());
+        }
+        refusals.scheduleRetry(session.getLeaderId(), cause, () -> session.sendRequest(this));
     }
 
     void handleAnswer(List<LogPosition> epochEnds) {

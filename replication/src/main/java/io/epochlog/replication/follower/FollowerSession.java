@@ -35,6 +35,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -254,12 +255,8 @@ final class FollowerSession {
                 case LeaderMessage.Response _ -> throw new IllegalStateException("a Response was not decoded in place");
                 case LeaderMessage.Clock(ClockReading reading) -> clockExchange.handleReading(reading);
                 case LeaderMessage.SnapshotPart part -> handleSnapshotPart(part);
-                case LeaderMessage.Compaction(int handle, CompactionState state) -> {
-                    Follower follower = followers.get(handle);
-                    if (follower != null) {
-                        follower.handleCompactionState(state);
-                    }
-                }
+                case LeaderMessage.Compaction(int handle, CompactionState state) ->
+                    deliverTo(handle, follower -> follower.handleCompactionState(state));
                 case LeaderMessage.LeaseAnswers leases -> leaseChannel.handleAnswers(leases.answers());
                 case LeaderMessage.BatchPart part -> handleBatchPart(part);
                 case LeaderMessage.StoreVersion(int featureVersion) ->
@@ -291,10 +288,7 @@ final class FollowerSession {
         /** R1: an unknown handle belongs to an epoch that the follower has left, and is ignored (H8). */
         private void handleResponse() {
             for (LeaderMessage.EpochAnswer answer : response.getAnswers()) {
-                Follower follower = followers.get(answer.handle());
-                if (follower != null) {
-                    follower.handleAnswer(answer.epochEnds());
-                }
+                deliverTo(answer.handle(), follower -> follower.handleAnswer(answer.epochEnds()));
             }
             for (int index = 0; index < response.getEntryCount(); index += PrefetchBatch.MAX_TARGET_COUNT) {
                 handleEntries(index, Math.min(response.getEntryCount(), index + PrefetchBatch.MAX_TARGET_COUNT));
@@ -312,9 +306,32 @@ final class FollowerSession {
             for (int index = firstIndex; index < endIndex; index++) {
                 Follower follower = findFollower(index);
                 if (follower != null) {
-                    follower.handleEntry(response.getEntry(index));
+                    try {
+                        follower.handleEntry(response.getEntry(index));
+                    } catch (MalformedDataException e) {
+                        handleRefusal(follower, e);
+                    }
                 }
             }
+        }
+
+        private void deliverTo(int handle, Consumer<Follower> handler) {
+            Follower follower = followers.get(handle);
+            if (follower != null) {
+                try {
+                    handler.accept(follower);
+                } catch (MalformedDataException e) {
+                    handleRefusal(follower, e);
+                }
+            }
+        }
+
+        /** Without the checksums of version 2, the entry can be another partition's, for which no acknowledgement may follow. */
+        private void handleRefusal(Follower follower, MalformedDataException cause) {
+            if (connection.getProtocolVersion() < FeatureVersion.V2) {
+                throw cause;
+            }
+            follower.restartAfterRefusal(cause);
         }
 
         private void prefetchEntries(int firstIndex, int endIndex) {
@@ -350,14 +367,19 @@ final class FollowerSession {
 
         private void handleBatchPart(LeaderMessage.BatchPart part) {
             LeaderMessage.PartitionData data = part.data();
-            ByteBuffer batch = batchAssembler.addPart(part);
-            Follower follower = followers.get(data.handle());
-            if (batch != null && follower != null) {
-                PartitionEntry entry = response.addEntry(data.handle(), data.highWatermark(), data.logStartOffset());
-                entry.setBatches(batch, 0, batch.limit(), data.appendTimeMs());
-                follower.handleEntry(entry);
-                response.clearContent();
+            if (!followers.containsKey(data.handle())) {
+                batchAssembler.discardBatch();
             }
+            deliverTo(data.handle(), follower -> {
+                ByteBuffer batch = batchAssembler.addPart(part);
+                if (batch != null) {
+                    PartitionEntry entry =
+                            response.addEntry(data.handle(), data.highWatermark(), data.logStartOffset());
+                    entry.setBatches(batch, 0, batch.limit(), data.appendTimeMs());
+                    follower.handleEntry(entry);
+                }
+            });
+            response.clearContent();
         }
 
         private void handleSnapshotPart(LeaderMessage.SnapshotPart part) {
@@ -371,10 +393,7 @@ final class FollowerSession {
                 LogSnapshot snapshot =
                         connection.decodeMessage(SNAPSHOT_CODEC, ByteBuffer.wrap(snapshotBytes.toByteArray()));
                 snapshotBytes = new ByteArrayOutputStream(0);
-                Follower follower = followers.get(part.handle());
-                if (follower != null) {
-                    follower.handleSnapshot(snapshot);
-                }
+                deliverTo(part.handle(), follower -> follower.handleSnapshot(snapshot));
             }
         }
 

@@ -35,6 +35,11 @@ final class SessionProxy {
         return trace;
     }
 
+    /** Returns how many connections the follower's current process has opened. */
+    int getConnectionCount() {
+        return links.size();
+    }
+
     /** Holds back every message from {@code leaderId}. */
     void holdResponses(int leaderId) {
         holdConditions.put(leaderId, _ -> true);

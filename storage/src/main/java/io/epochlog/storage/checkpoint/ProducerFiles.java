@@ -105,6 +105,11 @@ public final class ProducerFiles {
             } catch (IOException | TransientReadException e) {
                 LOG.warn("Cannot write the producer state of partition={}: {}", partitionId, e.toString());
                 context.loop().execute(() -> onFailure.accept(null));
+            } catch (RuntimeException e) {
+                context.threads()
+                        .getFailureGuard()
+                        .containFailure("write the producer state of partition=" + partitionId, e);
+                context.loop().execute(() -> onFailure.accept(null));
             }
             writer.getCreatedPaths().forEach(this::deletePath);
         });

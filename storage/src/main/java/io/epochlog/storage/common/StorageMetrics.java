@@ -29,6 +29,7 @@ public final class StorageMetrics {
     public final Metrics.Counter repairs;
     public final Metrics.Counter repairedBytes;
     public final Metrics.Counter compactionPasses;
+    public final Metrics.Counter compactionFailures;
     public final Metrics.Counter compactedBytes;
     public final Metrics.Counter producerStateLosses;
 
@@ -68,6 +69,8 @@ public final class StorageMetrics {
         repairedBytes =
                 metrics.createCounter("storage_repaired_bytes_total", "Bytes of batches that replaced damaged ranges");
         compactionPasses = metrics.createCounter("storage_compaction_passes_total", "Completed compaction passes");
+        compactionFailures = metrics.createCounter(
+                "storage_compaction_failures_total", "Compaction passes that failed; the log names the cause");
         compactedBytes = metrics.createCounter(
                 "storage_compaction_removed_bytes_total", "Bytes of batches that compaction removed");
 

@@ -27,6 +27,9 @@ final class CompactionPass {
     /** Segments below this part of the full size are merged, even if none of their records changes. */
     private static final int SMALL_SEGMENT_DIVISOR = 64;
 
+    /** A pass that cannot succeed would otherwise take most of the worker's time from other logs. */
+    private static final int PERSISTENT_FAILURE_DELAY_FACTOR = 60;
+
     private final StoreContext context;
     private final StoreJournal journal;
     private final FileIdAllocator fileIds;
@@ -49,7 +52,8 @@ final class CompactionPass {
         /** The pass has freed its memory, and at most waits for a checkpoint. */
         void handleWorkEnd();
 
-        void handlePassEnd(boolean completed);
+        /** The log's next pass may start after {@code delayMs}. */
+        void handlePassEnd(long delayMs);
     }
 
     /** The result of a step that stops early if it finds what it looks for. */
@@ -266,14 +270,15 @@ final class CompactionPass {
                                 Math.min(state.horizon(), log.getCompaction().horizon())));
         // A restart takes the progress only from a checkpoint. Losing it would restart delete.retention.ms.
         journal.getCheckpointer().requestCleanup();
-        listener.handlePassEnd(true);
+        listener.handlePassEnd(0);
     }
 
     private void cancelPass() {
         List<SegmentOutput> unused = List.copyOf(outputs);
         context.threads().getProducerWorker().thread().execute(() -> unused.forEach(SegmentOutput::deleteFiles));
         endWork();
-        listener.handlePassEnd(false);
+        listener.handlePassEnd(context.settings().checkpointDelayMs()
+                * (executor.isFailurePersistent() ? PERSISTENT_FAILURE_DELAY_FACTOR : 1L));
     }
 
     private void endWork() {

@@ -24,7 +24,7 @@ public final class Compactor {
     private static final int MAX_LOGS_PER_REVIEW = 256;
 
     /** A pass that waits for a checkpoint keeps the description of its new segments. */
-    static final int MAX_UNCOMMITTED_PASSES = 1_024;
+    private static final int MAX_UNCOMMITTED_PASSES = 1_024;
 
     private final StoreContext context;
     private final StoreJournal journal;
@@ -127,17 +127,12 @@ public final class Compactor {
                             }
 
                             @Override
-                            public void handlePassEnd(boolean completed) {
+                            public void handlePassEnd(long delayMs) {
                                 uncommittedPassCount--;
-                                context.loop()
-                                        .scheduleMs(
-                                                completed
-                                                        ? 0
-                                                        : context.settings().checkpointDelayMs(),
-                                                () -> {
-                                                    busyLogs.remove(log);
-                                                    reviewLog(log);
-                                                });
+                                context.loop().scheduleMs(delayMs, () -> {
+                                    busyLogs.remove(log);
+                                    reviewLog(log);
+                                });
                             }
                         })
                 .start();

@@ -12,6 +12,7 @@ import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.reader.SegmentReader;
 import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.record.FillerBatches;
+import io.epochlog.storage.record.RecordFormatException;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.io.IOException;
 import java.util.List;
@@ -35,6 +36,7 @@ final class PassExecutor {
     private final long generation;
     private final long cleanedOffset;
     private long replacementCount;
+    private boolean failurePersistent;
 
     /** Runs on the producer worker. */
     interface Step<T> {
@@ -77,8 +79,24 @@ final class PassExecutor {
                         }));
             } catch (IOException | TransientReadException e) {
                 LOG.warn("Cannot compact partition={} now: {}", log.getPartitionId(), e.toString());
-                context.loop().execute(onCancellation);
+                failPass(e instanceof RecordFormatException);
+            } catch (RuntimeException e) {
+                context.threads().getFailureGuard().containFailure("compact partition=" + log.getPartitionId(), e);
+                failPass(true);
             }
+        });
+    }
+
+    /** Returns whether a step has failed in a way that the next pass over the same batches will repeat. */
+    boolean isFailurePersistent() {
+        return failurePersistent;
+    }
+
+    private void failPass(boolean persistent) {
+        context.metrics().compactionFailures.increment();
+        context.loop().execute(() -> {
+            failurePersistent = persistent;
+            onCancellation.run();
         });
     }
 

@@ -2,6 +2,7 @@ package io.epochlog.storage.executor;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FailureGuard;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.common.StorageMetrics;
 import io.epochlog.storage.common.StorageSettings;
@@ -14,6 +15,7 @@ import java.util.function.Function;
 
 /** The store's threads. They are separate so that no slow operation delays a WAL write or a read. */
 public final class DiskThreads {
+    private final FailureGuard failureGuard;
     private final EventLoop walThread;
     private final Worker maintenanceWorker;
     private final Worker producerWorker;
@@ -32,6 +34,7 @@ public final class DiskThreads {
                 runtime.threads().startBackgroundLoop(name),
                 new SegmentReader(runtime.disk(), metrics.indexRebuilds, List.of()),
                 new FlushBuffers(runtime.disk()));
+        failureGuard = new FailureGuard(runtime.loop(), runtime.metrics());
         walThread = runtime.threads().startLoop("wal");
         maintenanceWorker = startWorker.apply("storage-maintenance");
         producerWorker = startWorker.apply("storage-producers");
@@ -44,6 +47,11 @@ public final class DiskThreads {
             readers.add(new Reader(queue, worker.segmentReader()));
             expiryWorkers.add(startWorker.apply("storage-expiry-" + index));
         }
+    }
+
+    /** Returns the guard for jobs that only read, or that write files which no checkpoint names yet. */
+    public FailureGuard getFailureGuard() {
+        return failureGuard;
     }
 
     public EventLoop getWalThread() {

@@ -55,7 +55,7 @@ public record StoreContext(
 
     /**
      * Runs {@code task} on the partition's reader thread, and then one of the callbacks on the state thread. Without {@code
-     * onTransientFailure}, the task is repeated after such a failure.
+     * onTransientFailure}, the task is repeated after such a failure, and an unexpected exception stops the process.
      */
     public <T> void readInBackground(
             PartitionId partitionId,
@@ -71,6 +71,12 @@ public record StoreContext(
                 loop.execute(() -> onSuccess.accept(result));
             } catch (DamagedDataException e) {
                 loop.execute(() -> onDamage.accept(e));
+            } catch (RuntimeException e) {
+                if (e instanceof TransientReadException || onTransientFailure == null) {
+                    throw e;
+                }
+                threads.getFailureGuard().containFailure("read partition=" + partitionId, e);
+                loop.execute(onTransientFailure);
             }
         };
         reader.queue()

@@ -7,11 +7,14 @@ import com.sun.management.ThreadMXBean;
 import io.epochlog.storage.KeyedLog;
 import io.epochlog.storage.StoreFixture;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.record.BatchChecksum;
 import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.BatchRewriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +74,79 @@ final class CompactionLimitsTest {
         assertThat(MemoryRecords.readableRecords(result).records())
                 .hasSize(documentCount - 1)
                 .allMatch(record -> record.value().equals(ByteBuffer.wrap(document)));
+    }
+
+    @Test
+    void passThatWouldExceedTheBatchLimitFailsAlone() {
+        ByteBuffer batch = createSnappyBatchOfFarMatches(BatchRewriter.MAX_BATCH_BYTES);
+        log.commitBatch(batch);
+
+        assertPassFailsAlone();
+        assertThat(fixture.readLog(log.getLog())).containsExactly(batch);
+    }
+
+    @Test
+    void unexpectedExceptionFailsOnlyItsPassAndItsRead() {
+        fixture.node.expectContainedFailures();
+        // With the flag of a retriable batch, gzip's trailer is taken for the size of the retry evidence.
+        ByteBuffer batch = MemoryRecords.withRecords(Compression.gzip().build(), log.parseRecords("a=1", "a=2"))
+                .buffer();
+        BatchHeader.describeRecords(batch, CompressionType.GZIP.id | 0x4000, 0, 0, 1);
+        log.commitBatch(batch);
+
+        assertPassFailsAlone();
+        assertThat(fixture.<List<BatchChecksum>>awaitResult(
+                        callback -> log.getLog().getCompaction().readChecksums(0, 2, 1, callback)))
+                .isEmpty();
+        assertThat(fixture.node.getMetrics().getCount("contained_failures_total"))
+                .isEqualTo(2);
+    }
+
+    private void assertPassFailsAlone() {
+        log.raisePoint(2);
+        fixture.waitUntil(() -> fixture.getCount("compaction_failures") > 0);
+        PartitionLog other = commitToPartitions(
+                        1,
+                        MemoryRecords.withRecords(Compression.NONE, log.parseRecords("a=1"))
+                                .buffer())
+                .getFirst();
+        fixture.waitUntil(() -> !isPassDue(other));
+        fixture.simulation.runForMs(10L * fixture.settings.checkpointDelayMs());
+
+        assertThat(fixture.getCount("compaction_failures")).isEqualTo(1);
+        assertThat(log.getState().cleanedOffset()).isZero();
+    }
+
+    /**
+     * Returns two records of one key. The second has {@code valueBytes} that repeat at a distance which Snappy's format allows,
+     * but its usual encoder does not search.
+     */
+    private ByteBuffer createSnappyBatchOfFarMatches(int valueBytes) {
+        int periodBytes = 100_000;
+        int copyBytes = 64;
+        byte[] value = new byte[valueBytes];
+        new Random(1).nextBytes(value);
+        ByteBuffer plain = MemoryRecords.withRecords(
+                        Compression.NONE,
+                        new SimpleRecord(0, new byte[1], new byte[1]),
+                        new SimpleRecord(0, new byte[1], value))
+                .buffer();
+        ByteBuffer batch = ByteBuffer.allocate(valueBytes / 10).put(plain.slice(0, BatchHeader.SIZE_BYTES));
+        int remainingBytes = plain.limit() - BatchHeader.SIZE_BYTES;
+        ByteUtils.writeUnsignedVarint(remainingBytes, batch);
+        int copyCount = (valueBytes - periodBytes) / copyBytes;
+        int literalBytes = remainingBytes - copyCount * copyBytes - 1;
+        batch.order(ByteOrder.LITTLE_ENDIAN)
+                .put((byte) (63 << 2))
+                .putInt(literalBytes - 1)
+                .put(plain.slice(BatchHeader.SIZE_BYTES, literalBytes));
+        for (int index = 0; index < copyCount; index++) {
+            batch.put((byte) ((copyBytes - 1) << 2 | 3)).putInt(periodBytes);
+        }
+        // A literal of one byte: the record's header count.
+        batch.putShort((short) 0).order(ByteOrder.BIG_ENDIAN).flip();
+        BatchHeader.setAttributes(batch, CompressionType.SNAPPY.id);
+        return batch;
     }
 
     /** Each log has its point after the batch. */
