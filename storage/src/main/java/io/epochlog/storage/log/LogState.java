@@ -442,8 +442,7 @@ public final class LogState {
     /** Returns a mark at {@code offset}. Its time may be too late, and below the cached batches its size too small. */
     private RetentionMark findBoundary(long offset) {
         if (offset < batches.getBaseOffset(0)) {
-            long cumulativeBytes =
-                    storedLog.findLastMark(mark -> mark.offset() <= offset).cumulativeBytes();
+            long cumulativeBytes = storedLog.findLastExactMark(offset).cumulativeBytes();
             return new RetentionMark(offset, cumulativeBytes, storedLog.getEnd().appendTimeMs());
         }
         int index = batches.findIndex(offset);

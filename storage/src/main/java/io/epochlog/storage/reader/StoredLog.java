@@ -142,6 +142,27 @@ public record StoredLog(
         return marks.get(Search.countPrefix(marks.size(), index -> condition.test(marks.get(index))) - 1);
     }
 
+    /**
+     * Returns the last mark up to {@code offset} whose size is no estimate, or the start. A replacement of a range takes its sizes from
+     * the next mark, so they can be too high. Its file is newer than that of a later segment.
+     */
+    public RetentionMark findLastExactMark(long offset) {
+        long minLaterFileId = Long.MAX_VALUE;
+        boolean endEstimated = false;
+        for (Segment segment : segments.reversed()) {
+            boolean replaced = segment.isMissing() || segment.fileId() > minLaterFileId;
+            endEstimated |= segment.fileId() == minLaterFileId;
+            for (RetentionMark mark : segment.marks().reversed()) {
+                if (!replaced && mark.offset() <= offset && !(endEstimated && mark.offset() == segment.endOffset())) {
+                    return mark;
+                }
+            }
+            endEstimated = replaced;
+            minLaterFileId = replaced ? minLaterFileId : segment.fileId();
+        }
+        return start;
+    }
+
     /** Returns upper bounds of the stamps from {@code offset} to {@code endOffset}, a range within one segment. */
     public List<AppendTime> listAppendTimes(long offset, long endOffset) {
         List<AppendTime> runs = new ArrayList<>();
@@ -179,12 +200,24 @@ public record StoredLog(
             keptSegments =
                     keptSegments.replaceLastSegment(keptSegments.getLast().truncateTo(end));
         }
+        if (findLastMark(mark -> mark.offset() <= end.offset()).cumulativeBytes() > end.cumulativeBytes()) {
+            keptSegments = SegmentList.copyOf(keptSegments.stream()
+                    .map(segment -> limitSizes(segment, end.cumulativeBytes()))
+                    .toList());
+        }
         List<EpochEntry> keptEpochs = batchEpochs.stream()
                 .filter(entry -> entry.startOffset() < end.offset())
                 .toList();
         return recentProducers.offset() <= end.offset()
                 ? new StoredLog(start, keptSegments, keptEpochs, startProducers, recentProducers, recentBatchCount)
                 : new StoredLog(start, keptSegments, keptEpochs, startProducers, startProducers, Integer.MAX_VALUE);
+    }
+
+    private static Segment limitSizes(Segment segment, long maxBytes) {
+        return segment.withMarks(segment.marks().stream()
+                .map(mark -> new RetentionMark(
+                        mark.offset(), Math.min(mark.cumulativeBytes(), maxBytes), mark.appendTimeMs()))
+                .toList());
     }
 
     public StoredLog replaceProducerRuns(List<ProducerRun> inputs, ProducerRun merged) {

@@ -504,6 +504,23 @@ class RangeRepairTest {
         assertThat(first.disk.exists(path)).isFalse();
     }
 
+    @ParameterizedTest(name = "damagedOffset={0}")
+    @ValueSource(ints = {12, 25, 38, 51})
+    void truncationAfterRepairDoesNotOverstateTheSize(int damagedOffset) throws IOException {
+        replicas.flipBit(0, damagedOffset, VALUE_BIT);
+        replicas.awaitIntactLog(0);
+        replicas.restartStore(0);
+        int batchBytes = replicas.batches.getFirst().limit();
+
+        for (int endOffset = damagedOffset + 12; endOffset > 0; endOffset--) {
+            LogPosition position =
+                    new LogPosition(first.getLog().getEpochHistory().findEpochAt(endOffset - 1), endOffset);
+            first.awaitCompletion(done -> first.getLog().truncate(position, false, done));
+
+            assertThat(first.getLog().getSizeBytes()).isLessThanOrEqualTo((long) endOffset * batchBytes);
+        }
+    }
+
     private void expireRecordsOfIdleProducer() {
         replicas.stores.forEach(fixture -> fixture.getLog().advanceLogStart(BATCH_COUNT));
         replicas.stores.forEach(StoreFixture::forceCheckpoint);
