@@ -96,7 +96,7 @@ public record HealthReport(
         }
         if (!offlineShards.isEmpty()) {
             text.append(
-                    "\nThe broker's log names the directory of each offline shard. Repair or replace that disk, and restart the broker.");
+                    "\nThe broker's log names the cause for each offline shard. Mount, repair or replace that disk, and restart the broker.");
         }
         if (offlineShards.stream().anyMatch(shard -> shard.replicaCount() > 0)) {
             text.append(

@@ -40,6 +40,9 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardDirectories.class);
     private static final long PROBE_TIMEOUT_MS = 10_000;
 
+    /** A file {@code shard-K.replaced} in an entry declares the store of shard K lost, and has a new one created there. */
+    private static final String REPLACEMENT_SUFFIX = ".replaced";
+
     /** Chooses the number of shards. */
     public interface CountPolicy {
         /** {@code existingCount} is at least 1, and includes the shards on failed disks. */
@@ -47,8 +50,9 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
     }
 
     /**
-     * Finds, creates and locks the directories. A shard is offline if its directory cannot be written, if it is absent while an
-     * entry is unusable, or after repeated {@link ShardFailures}. Blocks.
+     * Finds, creates and locks the directories. A shard is offline if its directory cannot be written, or after repeated
+     * {@link ShardFailures}. So is a known shard whose directory is absent or empty, as on an unmounted disk: a new store would make
+     * elections stop waiting for its records. An operator's {@link #REPLACEMENT_SUFFIX marker} ends that. Blocks.
      *
      * @param furtherEntries the entries of {@code data.directory} after that of {@code firstDisk}
      */
@@ -69,17 +73,20 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
             indexesByEntry
                     .keySet()
                     .removeIf(entry -> !entry.equals(firstDisk.getRoot()) && !prepareEntry(entry, !shardsMissing));
-            if (shardCount != recordedCount) {
-                firstDisk.replaceFile(DataDirectory.SHARD_COUNT, StandardCharsets.US_ASCII.encode(shardCount + "\n"));
-            }
-            boolean allEntriesUsable = indexesByEntry.size() > furtherEntries.size();
             ShardFailures failures = ShardFailures.consumeRecord(firstDisk.getRoot());
             SortedMap<Integer, FileDisk> disks = new TreeMap<>(Map.of(0, firstDisk));
             for (int shardIndex = 1; shardIndex < shardCount; shardIndex++) {
-                if (!paths.containsKey(shardIndex) && (allEntriesUsable || shardIndex >= recordedCount)) {
-                    paths.put(shardIndex, assignEntry(indexesByEntry, firstDisk.getRoot(), shardIndex));
+                Path path = paths.get(shardIndex);
+                if (shardIndex < recordedCount) {
+                    path = findKnownShard(indexesByEntry.keySet(), shardIndex, path);
+                } else if (path == null) {
+                    path = assignEntry(indexesByEntry, firstDisk.getRoot(), shardIndex);
                 }
-                openShard(shardIndex, failures.hasFailedRepeatedly(shardIndex) ? null : paths.get(shardIndex), disks);
+                openShard(shardIndex, failures.hasFailedRepeatedly(shardIndex) ? null : path, disks);
+            }
+            // After the shards, so that a crash leaves no known shard without a directory.
+            if (shardCount != recordedCount) {
+                firstDisk.replaceFile(DataDirectory.SHARD_COUNT, StandardCharsets.US_ASCII.encode(shardCount + "\n"));
             }
             disks.values()
                     .forEach(disk -> disk.setShares(countStores(disks.values(), disk.getFileStore()), disks.size()));
@@ -166,12 +173,45 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
                     if (mayCreate) {
                         FileDisk.createDurably(entry);
                     } else if (Files.notExists(entry)) {
-                        throw new IOException(
-                                "it does not exist, and shards are missing; mount its disk, or create it to rebuild them");
+                        throw new IOException("it does not exist, and shards are missing; mount its disk");
                     }
                     return writeProbe(entry);
                 })
                 .isPresent();
+    }
+
+    /** Returns null if the shard has neither files in {@code directory} nor a marker. */
+    private static @Nullable Path findKnownShard(Collection<Path> entries, int shardIndex, @Nullable Path directory) {
+        if (directory != null && probeDisk(directory, () -> hasFiles(directory)).orElse(true)) {
+            return directory;
+        }
+        List<Path> candidates = directory != null
+                ? List.of(directory)
+                : entries.stream()
+                        .map(entry -> entry.resolve(DataDirectory.getShardDirectory(shardIndex)))
+                        .toList();
+        List<Path> markers =
+                candidates.stream().map(ShardDirectories::getMarkerPath).toList();
+        for (Path candidate : candidates) {
+            if (Files.exists(getMarkerPath(candidate))) {
+                return candidate;
+            }
+        }
+        LOGGER.error(
+                "No entry of data.directory has the files of shardIndex={}. Mount its disk. If its data is lost, create one of the files {}, and restart the broker",
+                shardIndex,
+                markers);
+        return null;
+    }
+
+    private static Path getMarkerPath(Path directory) {
+        return Path.of(directory + REPLACEMENT_SUFFIX);
+    }
+
+    private static boolean hasFiles(Path directory) throws IOException {
+        try (Stream<Path> children = Files.list(directory)) {
+            return children.anyMatch(child -> !child.endsWith("lost+found"));
+        }
     }
 
     private static Path assignEntry(Map<Path, List<Integer>> indexesByEntry, Path firstEntry, int shardIndex) {
@@ -187,7 +227,9 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
         if (path != null
                 && probeDisk(path, () -> {
                             FileDisk.createDurably(path);
-                            return writeProbe(path);
+                            Path lockFile = writeProbe(path);
+                            Files.deleteIfExists(getMarkerPath(path));
+                            return lockFile;
                         })
                         .isPresent()) {
             disks.put(shardIndex, FileDisk.lockDirectory(path));

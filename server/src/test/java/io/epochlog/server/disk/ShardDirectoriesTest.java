@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -63,7 +64,7 @@ class ShardDirectoriesTest {
     }
 
     @Test
-    void shardsOfAnAbsentEntryStayOfflineUntilItExists() throws IOException {
+    void shardsOfAnAbsentOrEmptyEntryStayOfflineUntilDeclaredReplaced() throws IOException {
         var _ = openDirectories(_ -> 4, second);
         Files.move(second, second.resolveSibling("unmounted"));
 
@@ -74,8 +75,29 @@ class ShardDirectoriesTest {
 
         Files.createDirectory(second);
         assertThat(openDirectories(existingCount -> existingCount, second).listOfflineShardIndexes())
-                .isEmpty();
+                .containsExactly(1, 3);
+
+        Path marker = Files.createFile(second.resolve("shard-3.replaced"));
+        assertThat(openDirectories(existingCount -> existingCount, second).listOfflineShardIndexes())
+                .containsExactly(1);
         assertThat(second.resolve("shard-3")).isDirectory();
+        assertThat(marker).doesNotExist();
+        assertThat(openDirectories(existingCount -> existingCount, second).listOfflineShardIndexes())
+                .containsExactly(1);
+    }
+
+    @Test
+    void shardOnAnEmptyMountPointStaysOfflineUntilItsDiskReturns() throws IOException {
+        var _ = openDirectories(_ -> 2, second);
+        Path mountPoint = second.resolve("shard-1");
+        Path disk = Files.move(mountPoint, second.resolveSibling("unmounted"));
+        Files.createDirectory(mountPoint);
+
+        assertThat(openDirectories(_ -> 2, second).listOfflineShardIndexes()).containsExactly(1);
+        assertThat(mountPoint).isEmptyDirectory();
+
+        Files.move(disk, mountPoint, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(openDirectories(_ -> 2, second).listOfflineShardIndexes()).isEmpty();
     }
 
     @Test

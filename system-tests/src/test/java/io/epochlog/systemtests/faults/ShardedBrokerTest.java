@@ -34,6 +34,7 @@ class ShardedBrokerTest {
 
             cluster.killNode(0);
             Files.move(shardDirectory, cluster.getDirectory().root().resolve("failed-disk"));
+            Files.createFile(shardDirectory.resolveSibling("shard-1.replaced"));
             cluster.startNode(0);
             cluster.waitUntilHealthy();
             assertThat(fixture.readMetric(0, "offline_shards")).isZero();
