@@ -55,7 +55,12 @@ final class DeletionFaults {
 
     void setRandomRetention() {
         int choice = random.nextInt(3);
-        setRetention(choice == 0 ? random.nextInt(500, 3_000) : -1, choice == 1 ? random.nextInt(2_000, 20_000) : -1);
+        setRetention(choice == 0 ? random.nextInt(500, 3_000) : -1, choice == 1 ? drawRetentionBytes() : -1);
+    }
+
+    private int drawRetentionBytes() {
+        int sizeBytes = random.nextInt(2_000, 20_000);
+        return sizeBytes < 5_000 ? 0 : sizeBytes;
     }
 
     void setRetention(long retentionMs, long retentionBytes) {

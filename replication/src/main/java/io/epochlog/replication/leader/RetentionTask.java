@@ -218,7 +218,8 @@ public final class RetentionTask {
                 .filter(gap -> gap.startOffset() > leader.getVisibleStartOffset())
                 .mapToLong(gap -> GapBatches.computeSizeBytes(gap.endOffset() - gap.startOffset()))
                 .sum();
-        return retentionBytes < 0 ? -1 : Math.min(retentionBytes, Long.MAX_VALUE - gapBytes) + gapBytes;
+        // A limit of 0 also keeps the last batch.
+        return retentionBytes < 0 ? -1 : Math.clamp(retentionBytes, 1, Long.MAX_VALUE - gapBytes) + gapBytes;
     }
 
     /** The records below {@code offset} were due under {@code config} at {@code timeMs}. */

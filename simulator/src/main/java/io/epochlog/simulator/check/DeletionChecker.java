@@ -134,7 +134,7 @@ public final class DeletionChecker {
                 .filter(later -> later.hasRecords() && later.appendTimeMs() <= timeMs)
                 .mapToLong(later -> config.isCompacted() ? later.getMaxCompactedBytes() : later.sizeBytes())
                 .sum();
-        return config.getRetentionBytes() >= 0 && laterBytes >= config.getRetentionBytes();
+        return config.getRetentionBytes() >= 0 && laterBytes >= Math.max(1, config.getRetentionBytes());
     }
 
     private ObservedLog getLog(PartitionId partitionId) {

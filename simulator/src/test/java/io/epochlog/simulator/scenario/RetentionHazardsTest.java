@@ -213,6 +213,16 @@ final class RetentionHazardsTest extends RetentionTestBase {
     }
 
     @Test
+    void sizeLimitOfZeroKeepsTheLastBatch() {
+        setTopicSetting(A, "retention.bytes", 0);
+        scenario.commitRecords(A, 10);
+        scenario.commitRecords(A, 5);
+        scenario.runForMs(5_000);
+
+        assertThat(listLogStarts(A, B, C)).containsOnly(10L);
+    }
+
+    @Test
     void sizeLimitIgnoresGapBatches() {
         setTopicSetting(A, "retention.bytes", 1_000);
         scenario.commitRecords(A, 10);
