@@ -113,7 +113,8 @@ public final class TestBroker implements BrokerDiskStatus {
                         false,
                         damagedPartitions,
                         List.copyOf(provenProcessIds),
-                        null));
+                        null,
+                        false));
         for (UUID furtherId : furtherDirectoryIds) {
             reports.put(
                     reports.size(), new DiskReport(clusterId, furtherId, walPosition, metadataIndex, false, List.of()));

@@ -5,6 +5,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.cluster.FaultKind;
 import io.epochlog.simulator.cluster.NodeSettings;
@@ -23,8 +24,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Draws faults and repairs them after a random time. It stays inside the fault model of docs/using/guarantees.md: among the
- * brokers, and among the controllers, one node at a time loses synced data. The exceptions are {@link #emptyTwoDisks} and
- * {@link UndetectedRollbacks}.
+ * brokers, and among the controllers, one node at a time loses synced data. The exceptions are {@link #emptyTwoDisks},
+ * {@link ProvenRollback} and {@link UndetectedRollbacks}.
  */
 final class FaultInjector {
     /** Longer than a restart and an election. */
@@ -83,6 +84,14 @@ final class FaultInjector {
         if (!sequences.isEmpty() && random.nextInt(3) > 0) {
             injectFault(sequences.getLast());
             initialSequenceMs = 2_000;
+            scheduleFault(initialSequenceMs, this::scheduleNextFault);
+        } else if (kinds.containsAll(
+                        List.of(FaultKind.FORCED_ELECTION, FaultKind.UNDETECTED_ROLLBACKS, FaultKind.MASS_KILL))
+                && !kinds.contains(FaultKind.CONTROLLER_RESTORE)
+                && cluster.getImage().getFeatureVersion() >= FeatureVersion.V4
+                && cluster.isHealthy()) {
+            new ProvenRollback(cluster).start();
+            initialSequenceMs = ProvenRollback.DURATION_MS;
             scheduleFault(initialSequenceMs, this::scheduleNextFault);
         } else if (kinds.containsAll(List.of(FaultKind.EMPTIED_DISK, FaultKind.MASS_POWER_LOSS))
                 && sequences.isEmpty()

@@ -80,7 +80,7 @@ public final class StoreInspector {
 
     /** Returns what the broker would report at its next start. */
     public DiskReport getDiskReport() {
-        return loader.getState().createDiskReport(identity, loader.getWalEnd(), List.of());
+        return loader.getState().createDiskReport(identity, loader.getWalEnd(), List.of(), false);
     }
 
     /** Returns the logs, sorted by partition. */

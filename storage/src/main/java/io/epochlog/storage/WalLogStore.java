@@ -6,6 +6,7 @@ import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;
@@ -49,6 +50,7 @@ import io.epochlog.storage.scrub.VerificationMarker;
 import io.epochlog.storage.scrub.VerificationQueue;
 import io.epochlog.storage.scrub.WalVerifier;
 import io.epochlog.storage.wal.AppendStallTracker;
+import io.epochlog.storage.wal.RollbackEvidence;
 import io.epochlog.storage.wal.WalEntry;
 import io.epochlog.storage.wal.WalProof;
 import io.epochlog.storage.wal.WalWriter;
@@ -86,6 +88,7 @@ public final class WalLogStore implements LogStore {
     private final AppendStallTracker stallTracker = new AppendStallTracker();
     private final StartupVerifier verifier;
     private final DirectoryMonitor directoryMonitor;
+    private final RollbackEvidence rollbackEvidence;
     private DirectoryIdentity identity;
 
     private WalLogStore(
@@ -93,10 +96,12 @@ public final class WalLogStore implements LogStore {
             DirectoryIdentity identity,
             StoreRecovery.Result recovery,
             WalProof proof,
+            RollbackEvidence rollbackEvidence,
             VerificationMarker.VerifiedTimes verifiedTimes)
             throws IOException {
         this.context = context;
         this.identity = identity;
+        this.rollbackEvidence = rollbackEvidence;
         StoreLoader loader = recovery.loader();
         state = loader.getState();
         diskSpace = new DiskSpaceMonitor(
@@ -165,12 +170,15 @@ public final class WalLogStore implements LogStore {
                 new ActiveFiles(runtime.disk()));
         VerificationMarker.VerifiedTimes verifiedTimes = VerificationMarker.createMarker(runtime.disk());
         StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
+        ProofFile proofFile = runtime.proofDirectory().openFile(WalProof.STORE_NAME);
+        RollbackEvidence rollbackEvidence = new RollbackEvidence(
+                runtime, identity.directoryId(), proofFile, recovery.loader().getWalEnd());
         WalProof proof = new WalProof(
-                runtime.proofDirectory().openFile(WalProof.STORE_NAME),
+                proofFile,
                 runtime.processId(),
                 recovery.loader().getWalReader(),
                 recovery.loader().getWalEnd());
-        WalLogStore store = new WalLogStore(context, identity, recovery, proof, verifiedTimes);
+        WalLogStore store = new WalLogStore(context, identity, recovery, proof, rollbackEvidence, verifiedTimes);
         Checkpointer checkpointer = store.journal.getCheckpointer();
         LOG.info(
                 "Opened the log store: logCount={}, proven={}, replayedBytes={}, durationMs={}",
@@ -214,7 +222,8 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public DiskReport getDiskReport() {
-        return state.createDiskReport(identity, wal.getDurableCursor(), wal.getProvenProcessIds());
+        return state.createDiskReport(
+                identity, wal.getDurableCursor(), wal.getProvenProcessIds(), rollbackEvidence.isBehindProof());
     }
 
     @Override
@@ -225,7 +234,10 @@ public final class WalLogStore implements LogStore {
         Runnable discardDamage =
                 () -> discardDamagedData(report.damagedPartitions().iterator(), () -> {
                     journal.applyEntry(entry);
-                    wal.awaitDurable(onDurable);
+                    wal.awaitDurable(() -> {
+                        rollbackEvidence.recordRegistration();
+                        onDurable.run();
+                    });
                 });
         if (identity.clusterId() != null) {
             if (!clusterId.equals(identity.clusterId())) {

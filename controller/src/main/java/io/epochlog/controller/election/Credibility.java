@@ -104,11 +104,12 @@ public final class Credibility {
                 : identity.incarnation();
     }
 
-    /** R8: returns whether the whole store is empty, replaced, damaged or older than {@code knownPosition}. */
+    /** R8: returns whether the whole store is empty, replaced, damaged, or older than {@code knownPosition} or its proof. */
     private static boolean isStoreLost(BrokerEvidence.Store previous, WalPosition knownPosition, DiskReport report) {
         // A recovered image has no directory IDs; the broker's own flags cover its earlier losses.
+        // The restore of a backup is a recovery in which every store is behind its proof.
         boolean directoryKnown = !previous.directoryId().equals(BrokerEvidence.Store.UNKNOWN_DIRECTORY_ID);
-        return (directoryKnown && !report.directoryId().equals(previous.directoryId()))
+        return (directoryKnown && (!report.directoryId().equals(previous.directoryId()) || report.behindProof()))
                 || report.allPartitionsDamaged()
                 || report.walPosition().compareTo(knownPosition) < 0;
     }
@@ -167,7 +168,9 @@ public final class Credibility {
             WalPosition position = directory.present() ? knownPosition : directory.walPosition();
             boolean present = directory.directoryId().equals(report.directoryId());
             boolean lost = present
-                    && (report.allPartitionsDamaged() || report.walPosition().compareTo(position) < 0);
+                    && (report.allPartitionsDamaged()
+                            || report.behindProof()
+                            || report.walPosition().compareTo(position) < 0);
             if (!lost && hasRecordedMember(state, identity.brokerId(), shardIndex, directory)) {
                 Map<PartitionId, Long> partitionLosses = new TreeMap<>(directory.partitionIncarnations());
                 if (present) {

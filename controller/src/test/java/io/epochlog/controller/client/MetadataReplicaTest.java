@@ -167,6 +167,7 @@ class MetadataReplicaTest {
     }
 
     private static DiskReport createDiskReport(ActivationStamp activation) {
-        return new DiskReport(TOPIC_ID, TOPIC_ID, new WalPosition(1, 1), 1, false, List.of(), List.of(), activation);
+        return new DiskReport(
+                TOPIC_ID, TOPIC_ID, new WalPosition(1, 1), 1, false, List.of(), List.of(), activation, false);
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param damagedPartitions partitions that lost, or are about to discard, synced data
  * @param provenProcessIds the sender, and the ended processes whose every synced write the disk is proven to hold
  * @param activation that of the image at {@code metadataIndex}, or null if the disk has not recorded it (R16)
+ * @param behindProof whether the proof file shows that an earlier process synced more than the disk has
  */
 public record DiskReport(
         @Nullable UUID clusterId,
@@ -26,7 +27,8 @@ public record DiskReport(
         boolean allPartitionsDamaged,
         List<PartitionId> damagedPartitions,
         @Since(4) List<UUID> provenProcessIds,
-        @Since(4) @Nullable ActivationStamp activation) {
+        @Since(4) @Nullable ActivationStamp activation,
+        @Since(5) boolean behindProof) {
     /** Creates the report of an unproven disk. */
     public DiskReport(
             @Nullable UUID clusterId,
@@ -43,6 +45,7 @@ public record DiskReport(
                 allPartitionsDamaged,
                 damagedPartitions,
                 List.of(),
-                null);
+                null,
+                false);
     }
 }

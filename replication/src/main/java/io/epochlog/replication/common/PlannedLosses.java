@@ -42,7 +42,8 @@ public final class PlannedLosses {
                         .distinct()
                         .toList(),
                 report.provenProcessIds(),
-                report.activation());
+                report.activation(),
+                report.behindProof());
     }
 
     public void recordRegistration(BrokerIncarnation identity) {

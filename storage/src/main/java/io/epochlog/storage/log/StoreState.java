@@ -91,7 +91,7 @@ public final class StoreState {
     }
 
     public DiskReport createDiskReport(
-            DirectoryIdentity identity, WalCursor durableCursor, List<UUID> provenProcessIds) {
+            DirectoryIdentity identity, WalCursor durableCursor, List<UUID> provenProcessIds, boolean behindProof) {
         return new DiskReport(
                 identity.clusterId(),
                 identity.directoryId(),
@@ -100,7 +100,8 @@ public final class StoreState {
                 allPartitionsDamaged,
                 listDamagedPartitions(),
                 provenProcessIds,
-                activation);
+                activation,
+                behindProof);
     }
 
     public void markAllPartitionsDamaged() {

@@ -20,10 +20,11 @@ public final class WalProof {
 
     private static final int CURSOR_BYTES = 3 * Long.BYTES + Integer.BYTES;
     private static final int PROCESS_ID_BYTES = 2 * Long.BYTES;
+    private static final int CONTENT_BYTES = CURSOR_BYTES + MAX_PROCESS_COUNT * PROCESS_ID_BYTES;
     private static final UUID NO_PROCESS_ID = new UUID(0, 0);
 
     private final ProofFile file;
-    private final ByteBuffer content = ByteBuffer.allocate(CURSOR_BYTES + MAX_PROCESS_COUNT * PROCESS_ID_BYTES);
+    private final ByteBuffer content = ByteBuffer.allocate(CONTENT_BYTES);
     private final List<UUID> processIds;
 
     /** Compares the file with the WAL that {@code reader} has replayed up to {@code end}, and then rewrites it. Blocks. */
@@ -32,7 +33,7 @@ public final class WalProof {
         List<UUID> provenIds = new ArrayList<>(List.of(processId));
         ByteBuffer stored = file.readContent();
         if (stored.remaining() == content.capacity()) {
-            WalCursor cursor = new WalCursor(stored.getLong(), stored.getLong(), stored.getInt(), stored.getLong());
+            WalCursor cursor = readCursor(stored);
             // A process can end between the write of a frame and that of the file.
             while (stored.hasRemaining() && (cursor.equals(end) || cursor.equals(reader.getLastFrameStart()))) {
                 provenIds.add(new UUID(stored.getLong(), stored.getLong()));
@@ -47,6 +48,18 @@ public final class WalProof {
         content.position(CURSOR_BYTES);
         processIds.forEach(id -> content.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits()));
         recordSync(end);
+    }
+
+    /** Returns whether the process {@code writerId} wrote {@code file} last, and synced a frame after {@code end}. */
+    static boolean isAheadOf(ProofFile file, UUID writerId, WalCursor end) {
+        ByteBuffer stored = file.readContent();
+        return stored.remaining() == CONTENT_BYTES
+                && readCursor(stored).toPosition().compareTo(end.toPosition()) > 0
+                && writerId.equals(new UUID(stored.getLong(), stored.getLong()));
+    }
+
+    private static WalCursor readCursor(ByteBuffer stored) {
+        return new WalCursor(stored.getLong(), stored.getLong(), stored.getInt(), stored.getLong());
     }
 
     /** Returns this process and then its predecessors, newest first, as far as each restart was proven. */

@@ -62,6 +62,38 @@ final class WalProofTest {
     }
 
     @Test
+    void restoredDiskIsBehindItsProofUntilARegistrationHasReportedThat() {
+        SimulatedDisk.Snapshot snapshot = fixture.disk.captureSnapshot();
+        syncEpoch(2, 6);
+        restartProcess();
+        assertThat(fixture.store.getDiskReport().behindProof()).isFalse();
+
+        restoreSnapshot(snapshot);
+        assertThat(fixture.store.getDiskReport().behindProof()).isTrue();
+        restartProcess();
+        assertThat(fixture.store.getDiskReport().behindProof()).isTrue();
+
+        fixture.beginIncarnation();
+        restartProcess();
+        assertThat(fixture.store.getDiskReport().behindProof()).isFalse();
+    }
+
+    @Test
+    void returningDirectoryIsNotBehindTheProofOfAnother() {
+        SimulatedDisk.Snapshot snapshot = fixture.disk.captureSnapshot();
+        fixture.node.kill();
+        fixture.disk.wipe();
+        fixture.openStore();
+        fixture.beginIncarnation();
+        syncEpoch(1, 5);
+        syncEpoch(2, 6);
+
+        restoreSnapshot(snapshot);
+
+        assertThat(fixture.store.getDiskReport().behindProof()).isFalse();
+    }
+
+    @Test
     void divergedCopyWithAsManyFramesIsUnproven() {
         SimulatedDisk.Snapshot commonSnapshot = fixture.disk.captureSnapshot();
         restoreSnapshot(commonSnapshot);
