@@ -64,7 +64,8 @@ final class BrokerShard {
                     .repeatEveryMs(
                             settings.controllerClient().heartbeatIntervalMs() / 2, () -> status = measureStatus());
         }
-        RepairPeers peers = new AssignedRepairPeers(runtime, controller, replicas, store, store.getRepairSource());
+        RepairPeers peers = new AssignedRepairPeers(
+                runtime, controller, replicas, store, store.getRepairSource(), shared.getSiblingStores());
         store.startRepairs(peers, settings.scrub(), runtime.metrics());
         status = measureStatus();
     }

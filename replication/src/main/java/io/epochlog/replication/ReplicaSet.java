@@ -42,6 +42,7 @@ final class ReplicaSet {
     private final Consumer<PartitionLeader> leadershipListener;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
     private final ShardGuard guard;
+    private final RetiredLogs retiredLogs;
     private final LeaderSet leaders;
     private final FollowerSet followers;
     private @Nullable Runnable closeCallback;
@@ -52,6 +53,8 @@ final class ReplicaSet {
 
     ReplicaSet(ReplicationContext context, LogHolders holders, Consumer<PartitionLeader> leadershipListener) {
         guard = new ShardGuard(context, holders);
+        retiredLogs = new RetiredLogs(
+                context, partitionId -> applyPartition(context.controller().getImage(), partitionId));
         this.context = context;
         this.leadershipListener = leadershipListener;
         leaders = new LeaderSet(context);
@@ -136,6 +139,7 @@ final class ReplicaSet {
     void handleTick() {
         leaders.handleTick();
         followers.handleTick();
+        retiredLogs.verifyNextLog();
         context.proposals().handleTick();
     }
 
@@ -145,6 +149,7 @@ final class ReplicaSet {
         replicas.values().forEach(replica -> replica.closeRole(-1));
         leaders.close();
         followers.close();
+        retiredLogs.close();
         context.proposals().close();
         closeCallback = onIdle;
         completeClose();
@@ -212,10 +217,13 @@ final class ReplicaSet {
             return;
         } else if (isAssignedHere(state)) {
             unassignedIds.remove(partitionId);
+            retiredLogs.removeLog(partitionId);
         } else {
             unassignedIds.add(partitionId);
             PartitionLog log = context.store().findLog(partitionId);
-            if (log == null || !LineageTruncation.isRequiredToDelete(log, state)) {
+            if (log == null
+                    || !LineageTruncation.isRequiredToDelete(log, state)
+                    || retiredLogs.isTruncated(partitionId, state.epoch())) {
                 deleteReplica(partitionId, state.epoch());
                 return;
             }
@@ -237,8 +245,11 @@ final class ReplicaSet {
         PrunedEpochs.pruneHistory(context, replica.getLog(), state);
         BrokerIncarnation leaderIdentity = state.leader();
         if (!isAssignedHere(state)) {
-            truncateToLineage(
-                    replica, state, () -> deleteReplica(replica.getLog().getPartitionId(), state.epoch()));
+            PartitionId partitionId = replica.getLog().getPartitionId();
+            truncateToLineage(replica, state, () -> {
+                retiredLogs.recordTruncation(partitionId, state.epoch());
+                deleteReplica(partitionId, state.epoch());
+            });
         } else if (leaderIdentity == null) {
             replica.beginRole(new RecoveryCandidate(context, replica.getLog(), state.epoch()));
         } else if (leaderIdentity.equals(context.identity())) {
@@ -343,7 +354,7 @@ final class ReplicaSet {
         }
     }
 
-    /** Deletion evidence (R12): the topic's removal, or an assignment without this broker or shard. An unknown topic is neither. */
+    /** Deletion evidence (R12): the topic's removal, or an assignment without this shard and an intact copy elsewhere. An unknown topic is neither. */
     private void deleteLogIfUnused(PartitionId partitionId) {
         MetadataImage image = context.controller().getImage();
         PartitionState state = image.findPartition(partitionId);
@@ -351,8 +362,12 @@ final class ReplicaSet {
                 ? image.isTopicDeleted(partitionId.topicId())
                 : !isAssignedHere(state) && !guard.isLogProtected(partitionId, state);
         Replica replica = replicas.get(partitionId);
-        if (!closed && removed && (replica == null || replica.getRole() == null)) {
+        if (!closed
+                && removed
+                && (replica == null || replica.getRole() == null)
+                && (state == null || retiredLogs.requestDeletion(partitionId, state))) {
             replicas.remove(partitionId);
+            retiredLogs.removeLog(partitionId);
             guard.deleteLog(partitionId);
         }
     }

@@ -1,9 +1,15 @@
 package io.epochlog.simulator;
 
+import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.Assignment;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.cluster.FaultKind;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
+import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.testkit.ReadFaults;
 import io.epochlog.testkit.SimulatedDisk;
@@ -13,12 +19,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
  * R14: flips a bit in a stored batch on every broker at once, often in neighboring batches. Each batch is damaged on one
- * broker only, so every committed record keeps an intact copy as long as no disk loses data in another way.
+ * broker only, or on all but one, so every committed record keeps an intact copy as long as no disk loses data in another way.
  */
 final class ReplicaDamage {
     private static final List<FaultKind> CONFLICTING_KINDS = List.of(
@@ -58,6 +66,9 @@ final class ReplicaDamage {
         if (!enabled || cluster.getImage().getFeatureVersion() < FeatureVersion.V2) {
             return;
         }
+        if (cluster.hasShards() && random.nextBoolean() && tryMoveLastCopy()) {
+            return;
+        }
         long previousOffset = -1;
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             SimulatedDisk disk =
@@ -89,6 +100,69 @@ final class ReplicaDamage {
                             "flipped bit=" + bitIndex + " of offset=" + previousOffset + " in " + batch.path()
                                     + " of broker=" + broker.getBrokerId());
         }
+    }
+
+    /** R12: damages one batch on all brokers but one, and then moves that broker's replica to another shard. */
+    private boolean tryMoveLastCopy() {
+        MetadataImage image = cluster.getImage();
+        if (image.getFeatureVersion() < FeatureVersion.V4 || !cluster.isHealthy() || hasCompactedTopic()) {
+            return false;
+        }
+        for (Topic topic : image.getTopics()) {
+            PartitionId partitionId = new PartitionId(
+                    topic.id(), random.nextInt(topic.partitions().size()));
+            PartitionState state = topic.partitions().get(partitionId.index());
+            int brokerId = state.replicas().get(random.nextInt(state.replicas().size()));
+            int shardCount = cluster.getSimulation().getNode(brokerId).getShardCount();
+            if (topic.isInternal() || shardCount == 1 || !state.targetReplicas().isEmpty()) {
+                continue;
+            }
+            Optional<StoredBatch> lastCopy = listIntactBatches(
+                            Objects.requireNonNull(cluster.findBroker(brokerId)),
+                            cluster.getDisk(brokerId, partitionId))
+                    .stream()
+                    .filter(batch -> batch.path().startsWith(DataDirectory.getPartitionDirectory(partitionId) + "/"))
+                    .findFirst();
+            if (lastCopy.isPresent()) {
+                damageOtherCopies(partitionId, brokerId, lastCopy.get());
+                new StoreFaults(cluster)
+                        .requestMove(
+                                brokerId,
+                                partitionId,
+                                Assignment.createFrom(
+                                        state.replicas(),
+                                        id -> id == brokerId
+                                                ? (state.getShardIndex(id) + 1) % shardCount
+                                                : state.getShardIndex(id)));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void damageOtherCopies(PartitionId partitionId, int intactBrokerId, StoredBatch lastCopy) {
+        for (SimulatedBroker broker : cluster.getRunningBrokers()) {
+            SimulatedDisk disk = cluster.getDisk(broker.getBrokerId(), partitionId);
+            for (StoredBatch batch : listIntactBatches(broker, disk)) {
+                if (broker.getBrokerId() != intactBrokerId
+                        && batch.header().equals(lastCopy.header())
+                        && !batch.path().endsWith(".wal")) {
+                    long bitIndex = (long) (batch.position() + BatchHeader.SIZE_BYTES) * Byte.SIZE;
+                    disk.flipBit(batch.path(), bitIndex);
+                    disk.flipBit(batch.path(), bitIndex + 1);
+                }
+            }
+        }
+        damagedHeaders.add(lastCopy.header());
+        cluster.getTimeline()
+                .recordEvent(
+                        partitionId,
+                        "damaged offset=" + lastCopy.getBaseOffset() + " except on broker=" + intactBrokerId);
+    }
+
+    private boolean hasCompactedTopic() {
+        return cluster.getImage().getTopics().stream()
+                .anyMatch(topic -> topic.config().isCompacted());
     }
 
     /** Injects read errors that a running broker must not take for damage. */
@@ -125,9 +199,7 @@ final class ReplicaDamage {
 
     /** After compaction, the copies of a batch have different headers, and only their offsets identify them. */
     private boolean isDamagedOnAnyBroker(StoredBatch batch) {
-        boolean compacted = cluster.getImage().getTopics().stream()
-                .anyMatch(topic -> topic.config().isCompacted());
-        return compacted
+        return hasCompactedTopic()
                 ? damagedHeaders.stream()
                         .anyMatch(header ->
                                 BatchHeader.getBaseOffset(header, 0) < BatchHeader.getEndOffset(batch.header(), 0)

@@ -117,8 +117,12 @@ record StoreFaults(SimulatedCluster cluster) {
                     BrokerState broker = cluster.getImage().findBroker(brokerId);
                     return broker == null ? 0 : pickElement(broker.profile().listOnlineShardIndexes());
                 });
+        requestMove(shuffledBrokerIds.getLast(), partitionId, target);
+    }
+
+    void requestMove(int senderId, PartitionId partitionId, Assignment target) {
         cluster.sendRequest(
-                shuffledBrokerIds.getLast(),
+                senderId,
                 new ControllerRequest.ReassignShards(Map.of(partitionId, target)),
                 reply -> cluster.getTimeline().recordEvent(partitionId, target + ": " + reply));
     }

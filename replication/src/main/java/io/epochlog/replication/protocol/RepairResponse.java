@@ -7,13 +7,18 @@ import io.epochlog.storage.api.SnapshotCopy;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to a {@link RepairRequest}. All components are null if the replica cannot answer now. */
+/**
+ * The answer to a {@link RepairRequest}, or {@link #EMPTY} if the replica cannot answer now.
+ *
+ * @param verifiedEndOffset every committed record of the requested range below this offset is intact, or deleted
+ */
 public record RepairResponse(
         @Nullable RangeCopy range,
         @Nullable SnapshotCopy snapshot,
-        @Nullable ByteBuffer producerBlocks) {
+        @Nullable ByteBuffer producerBlocks,
+        @Since(5) long verifiedEndOffset) {
     public static final Codec<RepairResponse> CODEC = Codec.deriveFrom(RepairResponse.class);
-    public static final RepairResponse EMPTY = new RepairResponse(null, null, null);
+    public static final RepairResponse EMPTY = new RepairResponse(null, null, null, 0);
 
     /** A response is sent in parts, because it can exceed the size limit of a message. An empty part is a heartbeat.
      * {@code featureVersion} is that of the responder's store. */

@@ -28,6 +28,7 @@ public final class AssignedRepairPeers implements RepairPeers {
     private final ControllerChannel controller;
     private final LocalReplicas replicas;
     private final LogStore store;
+    private final RangeVerifier verifier;
 
     /** Also starts to answer the other brokers' requests from {@code localSource}. */
     public AssignedRepairPeers(
@@ -35,14 +36,18 @@ public final class AssignedRepairPeers implements RepairPeers {
             ControllerChannel controller,
             LocalReplicas replicas,
             LogStore store,
-            RepairSource localSource) {
+            RepairSource localSource,
+            SiblingStores siblings) {
         this.store = store;
         this.runtime = runtime;
         this.controller = controller;
         this.replicas = replicas;
+        LogCompleteness completeness = new LogCompleteness(runtime, controller, replicas);
+        verifier = new RangeVerifier(runtime.loop(), store, completeness);
+        siblings.registerStore(runtime, localSource);
         runtime.network().listen(PeerService.REPAIR, connection -> {
-            RepairResponder responder = new RepairResponder(
-                    connection, localSource, store, runtime.loop(), new LogCompleteness(runtime, controller, replicas));
+            RepairResponder responder =
+                    new RepairResponder(connection, localSource, store, runtime, completeness, verifier, siblings);
             runtime.loop().scheduleMs(MAX_CONNECTION_AGE_MS, responder::closeConnection);
             return responder;
         });
@@ -55,7 +60,8 @@ public final class AssignedRepairPeers implements RepairPeers {
         if (state == null || !replicas.isServing()) {
             return null;
         }
-        return streamPeerIds(state)
+        return Stream.concat(streamPeerIds(state), verifier.listFormerReplicas(partitionId).stream())
+                .distinct()
                 .filter(brokerId -> isLive(image.findBroker(brokerId)))
                 .sorted(Comparator.comparing(brokerId -> state.findIsrMember(brokerId) == null))
                 .toList();

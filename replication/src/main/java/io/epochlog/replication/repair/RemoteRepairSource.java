@@ -19,9 +19,11 @@ import io.epochlog.storage.api.RangeCopy;
 import io.epochlog.storage.api.RangeRequest;
 import io.epochlog.storage.api.RepairSource;
 import io.epochlog.storage.api.SnapshotCopy;
+import io.epochlog.storage.common.OffsetRange;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,15 @@ public record RemoteRepairSource(
     @Override
     public void readRange(RangeRequest request, Consumer<@Nullable RangeCopy> callback) {
         new Call(request.partitionId(), response -> callback.accept(response.range()))
-                .sendRequest(new RepairRequest.ReadRange(request));
+                .sendRequest(new RepairRequest.ReadRange(request, false));
+    }
+
+    /** Has an ISR member read a prefix of {@code range}. {@code callback} gets {@link RepairResponse#verifiedEndOffset}, or 0. */
+    public void verifyRange(PartitionId partitionId, OffsetRange range, LongConsumer callback) {
+        // A release before 0.5.0 looks for the epoch, finds none, and verifies nothing.
+        RangeRequest request = new RangeRequest(partitionId, range, Integer.MAX_VALUE, true);
+        new Call(partitionId, response -> callback.accept(response.verifiedEndOffset()))
+                .sendRequest(new RepairRequest.ReadRange(request, true));
     }
 
     @Override

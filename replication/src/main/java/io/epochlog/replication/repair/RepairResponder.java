@@ -3,11 +3,11 @@ package io.epochlog.replication.repair;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.protocol.RepairRequest;
 import io.epochlog.replication.protocol.RepairResponse;
-import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.PeerConnection;
 import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.ProducerBlocksRequest;
 import io.epochlog.storage.api.RangeCopy;
@@ -23,9 +23,11 @@ final class RepairResponder implements PeerListener {
 
     private final PeerConnection connection;
     private final RepairSource source;
-    private final EventLoop loop;
+    private final NodeRuntime runtime;
     private final LogStore store;
     private final LogCompleteness completeness;
+    private final RangeVerifier verifier;
+    private final SiblingStores siblings;
     private boolean requested;
     private boolean completed;
 
@@ -33,11 +35,15 @@ final class RepairResponder implements PeerListener {
             PeerConnection connection,
             RepairSource source,
             LogStore store,
-            EventLoop loop,
-            LogCompleteness completeness) {
+            NodeRuntime runtime,
+            LogCompleteness completeness,
+            RangeVerifier verifier,
+            SiblingStores siblings) {
         this.store = store;
         this.completeness = completeness;
-        this.loop = loop;
+        this.runtime = runtime;
+        this.verifier = verifier;
+        this.siblings = siblings;
         this.connection = connection;
         this.source = source;
     }
@@ -49,14 +55,22 @@ final class RepairResponder implements PeerListener {
         }
         requested = true;
         switch (connection.decodeMessage(RepairRequest.CODEC, bytes)) {
-            case RepairRequest.ReadRange(RangeRequest request) -> answerRangeRequest(request);
+            case RepairRequest.ReadRange(RangeRequest request, boolean verifiesOnly)
+            when verifiesOnly -> {
+                scheduleHeartbeat();
+                verifier.verifyRange(
+                        connection.getRemoteNodeId(),
+                        request,
+                        offset -> sendResponse(new RepairResponse(null, null, null, offset)));
+            }
+            case RepairRequest.ReadRange(RangeRequest request, boolean _) -> answerRangeRequest(request);
             case RepairRequest.ReadSnapshot(PartitionId partitionId, long logStartOffset) -> {
                 scheduleHeartbeat();
                 source.readSnapshot(
-                        partitionId, logStartOffset, copy -> sendResponse(new RepairResponse(null, copy, null)));
+                        partitionId, logStartOffset, copy -> sendResponse(new RepairResponse(null, copy, null, 0)));
             }
             case RepairRequest.ReadProducerBlocks(ProducerBlocksRequest request) ->
-                source.readProducerBlocks(request, blocks -> sendResponse(new RepairResponse(null, null, blocks)));
+                source.readProducerBlocks(request, blocks -> sendResponse(new RepairResponse(null, null, blocks, 0)));
         }
     }
 
@@ -77,32 +91,32 @@ final class RepairResponder implements PeerListener {
                 : completeness.isCurrentMember(request.partitionId());
         source.readRange(request, copy -> {
             if (copy == null || copy.inLog() || complete) {
-                sendRange(copy);
+                sendRange(request, copy);
                 return;
             }
             RangeCopy inconclusiveCopy = new RangeCopy(true, copy.examinedEndOffset(), copy.batches());
             if (request.committed()) {
-                sendRange(inconclusiveCopy);
+                sendRange(request, inconclusiveCopy);
                 return;
             }
             completeness.confirmProof(request.partitionId(), proven -> {
                 if (proven) {
                     // The log can have caught up and rejoined the ISR since the first read.
-                    source.readRange(request, this::sendRange);
+                    source.readRange(request, currentCopy -> sendRange(request, currentCopy));
                 } else {
-                    sendRange(inconclusiveCopy);
+                    sendRange(request, inconclusiveCopy);
                 }
             });
         });
     }
 
-    private void sendRange(@Nullable RangeCopy copy) {
-        sendResponse(new RepairResponse(copy, null, null));
+    private void sendRange(RangeRequest request, @Nullable RangeCopy ownCopy) {
+        siblings.selectCopy(runtime, request, ownCopy, copy -> sendResponse(new RepairResponse(copy, null, null, 0)));
     }
 
     /** The export of a large snapshot takes longer than the requester's timeout. */
     private void scheduleHeartbeat() {
-        loop.scheduleMs(HEARTBEAT_INTERVAL_MS, () -> {
+        runtime.loop().scheduleMs(HEARTBEAT_INTERVAL_MS, () -> {
             if (!completed) {
                 connection.sendMessage(
                         RepairResponse.Part.CODEC,

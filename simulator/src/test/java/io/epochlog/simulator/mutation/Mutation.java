@@ -59,7 +59,11 @@ enum Mutation {
     R8_LONGEST_LOG_WINS(
             Patch.redirectCall("controller.election.RecoveryElections#selectHighest -> max", "selectLongest")),
     R8_UNPROVEN_MEMBER_DECIDES(Patch.overrideResult("controller.election.Credibility#isProven -> isProvenSince", true)),
-    R8_PROOF_FILE_IS_NOT_COMPARED(Patch.overrideResult("storage.wal.WalProof#<init> -> equals", true)),
+    R8_PROOF_FILE_IS_NOT_COMPARED(
+            Patch.overrideResult("storage.wal.WalProof#<init> -> equals", true),
+            Patch.overrideResult("storage.wal.RollbackEvidence#<init> -> isAheadOf", false)),
+    R8_STORE_BEHIND_ITS_PROOF_STAYS_CREDIBLE(
+            Patch.overrideResult("storage.wal.RollbackEvidence#<init> -> isAheadOf", false)),
     R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE(Patch.replaceCall(
             "controller.election.Credibility#findFirstProvenIncarnation -> firstProvenIncarnation",
             (code, _) -> code.pop().lconst_1())),
@@ -95,6 +99,11 @@ enum Mutation {
             "deleted the records below",
             Patch.overrideResult("replication.clock.RetentionClock#areStampsTrusted -> usesRetentionTime", true),
             Patch.replaceCall("replication.clock.MedianClock#updateMedian -> forEach", (code, _) -> code.pop2())),
+    R11_SIZE_LIMIT_OF_ZERO_KEEPS_NOTHING(Patch.replaceCall(
+            "replication.leader.RetentionTask#computeRetainedBytes -> clamp",
+            (code, _) -> code.pop2().pop2())),
+    R12_MOVED_LOG_IS_DELETED_AT_ONCE(
+            Patch.overrideResult("replication.ReplicaSet#deleteLogIfUnused -> requestDeletion", true)),
     R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK(
             "reuses an offset",
             Patch.renameCall("replication.ReplicaSet#reportDeletedEnd -> getLogEndOffset", "getHighWatermark")),
@@ -375,8 +384,16 @@ enum Mutation {
                                 FaultKind.FORCED_ELECTION,
                                 FaultKind.DIVERGING_TAILS,
                                 FaultKind.MASS_POWER_LOSS);
-            case R11_EXPIRY_WITHOUT_CONFIRMATION, R11_STAMPS_ARE_NOT_EXTRAPOLATED ->
-                latestVersion && profile.hasFaults(FaultKind.RETENTION_CHANGE);
+            case R8_STORE_BEHIND_ITS_PROOF_STAYS_CREDIBLE ->
+                latestVersion
+                        && profile.hasFaults(
+                                FaultKind.FORCED_ELECTION, FaultKind.UNDETECTED_ROLLBACKS, FaultKind.MASS_KILL)
+                        && profile.lacksFaults(FaultKind.CONTROLLER_RESTORE);
+            case R12_MOVED_LOG_IS_DELETED_AT_ONCE ->
+                latestVersion && profile.withShards() && profile.hasFaults(FaultKind.DAMAGE_ON_ALL_BROKERS);
+            case R11_SIZE_LIMIT_OF_ZERO_KEEPS_NOTHING,
+                    R11_EXPIRY_WITHOUT_CONFIRMATION,
+                    R11_STAMPS_ARE_NOT_EXTRAPOLATED -> latestVersion && profile.hasFaults(FaultKind.RETENTION_CHANGE);
             case R11_RETENTION_TIME_FOLLOWS_WALL_CLOCK ->
                 latestVersion && profile.hasFaults(FaultKind.CLOCK_JUMP, FaultKind.RETENTION_CHANGE);
             case R11_AGE_BY_OWN_CLOCK ->

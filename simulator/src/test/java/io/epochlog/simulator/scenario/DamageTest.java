@@ -545,18 +545,23 @@ final class DamageTest {
     }
 
     static void flipBit(Scenario scenario, int brokerId, PartitionId partitionId, long offset) {
-        SimulatedDisk disk = scenario.getNode(brokerId).getDisk();
+        flipBits(scenario.getNode(brokerId).getDisk(), partitionId, offset, 1);
+    }
+
+    static void flipBits(SimulatedDisk disk, PartitionId partitionId, long offset, int bitCount) {
         for (String path : disk.listFiles("logs")) {
             ByteBuffer content = disk.copyContent(path);
             for (int position = 0; path.contains(partitionId.toString()) && position < content.limit(); position++) {
                 if (BatchHeader.isIntactBatch(content, position)
                         && BatchHeader.getBaseOffset(content, position) == offset) {
-                    disk.flipBit(path, (position + BatchHeader.SIZE_BYTES) * 8L);
+                    for (int bitIndex = 0; bitIndex < bitCount; bitIndex++) {
+                        disk.flipBit(path, (position + BatchHeader.SIZE_BYTES) * 8L + bitIndex);
+                    }
                     return;
                 }
             }
         }
-        throw new AssertionError("brokerId=" + brokerId + " has no segment with offset=" + offset);
+        throw new AssertionError("the disk has no segment with offset=" + offset);
     }
 
     private boolean isReadable(int brokerId) {
