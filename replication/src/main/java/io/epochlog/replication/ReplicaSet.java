@@ -211,7 +211,7 @@ final class ReplicaSet {
             }
             return;
         }
-        if (guard.isLogProtected(partitionId, state)) {
+        if (guard.isLogMisplaced(partitionId, state)) {
             unassignedIds.add(partitionId);
             closeRole(partitionId, state.epoch());
             return;
@@ -360,7 +360,7 @@ final class ReplicaSet {
         PartitionState state = image.findPartition(partitionId);
         boolean removed = state == null
                 ? image.isTopicDeleted(partitionId.topicId())
-                : !isAssignedHere(state) && !guard.isLogProtected(partitionId, state);
+                : !isAssignedHere(state) && !guard.isLogMisplaced(partitionId, state);
         Replica replica = replicas.get(partitionId);
         if (!closed
                 && removed

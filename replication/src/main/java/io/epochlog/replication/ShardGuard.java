@@ -48,13 +48,6 @@ final class ShardGuard {
         return !member.equals(context.identity()) && context.plannedLosses().requestLoss(partitionId, member);
     }
 
-    /** Returns whether this store must keep its log although the metadata names another shard, whose log may be new and empty. */
-    boolean isLogProtected(PartitionId partitionId, PartitionState state) {
-        BrokerIncarnation member = state.findIsrMember(brokerId);
-        return isLogMisplaced(partitionId, state)
-                || (member != null && isHeldForOtherShard(partitionId, state) && !member.equals(context.identity()));
-    }
-
     private boolean isLogElsewhere(PartitionId partitionId) {
         return !holders.isHolder(partitionId, shardIndex) && holders.hasOtherHolder(partitionId, shardIndex);
     }
@@ -65,7 +58,7 @@ final class ShardGuard {
     }
 
     /** Returns whether this store has the only log of an ISR member for which the metadata names another shard. */
-    private boolean isLogMisplaced(PartitionId partitionId, PartitionState state) {
+    boolean isLogMisplaced(PartitionId partitionId, PartitionState state) {
         int namedIndex = state.getShardIndex(brokerId);
         boolean misplaced = isHeldForOtherShard(partitionId, state)
                 && state.findIsrMember(brokerId) != null

@@ -48,7 +48,7 @@ final class ShardHazardsMutationTest {
                         (code, _) -> code.pop2().pop().iconst_1())),
         RESTORED_LOG_IS_DELETED_BEFORE_THE_ELECTION(
                 "brokerThatIsRestoredToBeforeItsMoveReportsAndKeepsItsLog",
-                Patch.overrideResult("replication.ShardGuard#isLogProtected -> equals", true)),
+                Patch.overrideResult("replication.ReplicaSet#deleteLogIfUnused -> requestDeletion", true)),
         RECEIVED_IMAGE_COUNTS_AS_APPLIED(
                 "deletionWaitsUntilTheShardOfAMemberHasAppliedIt",
                 Patch.replaceCall(

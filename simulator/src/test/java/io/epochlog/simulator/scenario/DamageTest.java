@@ -236,6 +236,8 @@ final class DamageTest {
         stopControllers();
         SimulatedDisk.Snapshot backup = scenario.getNode(B).getDisk().captureSnapshot();
         commitAndKillMembers();
+        // Its proof file would reveal the restore.
+        scenario.getNode(B).reboot();
         SimulatedCluster.CONTROLLER_IDS.forEach(scenario.cluster::startNode);
         return backup;
     }

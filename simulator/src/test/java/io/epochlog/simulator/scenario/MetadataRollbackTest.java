@@ -484,9 +484,15 @@ final class MetadataRollbackTest {
         return snapshots;
     }
 
+    /** The brokers' hosts reboot, since their proof files would reveal the rollback. */
     private void restartOnSnapshots(Map<Integer, SimulatedDisk.Snapshot> snapshots) {
         List<Integer> nodeIds = List.copyOf(snapshots.keySet());
         stopNodes(nodeIds, SimulatedNode::kill);
+        stopNodes(
+                nodeIds.stream()
+                        .filter(scenario.cluster.getBrokerIds()::contains)
+                        .toList(),
+                SimulatedNode::reboot);
         snapshots.forEach(
                 (nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
         startNodes(nodeIds);

@@ -139,6 +139,8 @@ final class RecoveryScenarioTest {
     void changesTakeEffectOnlyOnceAMajorityHasPersistedThem(boolean controllersAreLost) {
         scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
         scenario.commitRecords(A, 10);
+        // Retention keeps the last batch.
+        scenario.commitRecords(A, 1);
         stallMetadataWrites(A, B, C);
         List<ControllerReply> replies = new ArrayList<>();
         List<ControllerRequest> requests = List.of(

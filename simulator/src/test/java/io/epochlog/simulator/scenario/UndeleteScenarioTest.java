@@ -66,6 +66,14 @@ final class UndeleteScenarioTest {
         scenario.cluster.startAllNodes();
         scenario.waitUntil(scenario.cluster::isHealthy);
         callController(createUndeletion(TOPIC_NAME));
+        // The reply can precede the leader's copy of the stable metadata, and clients retry until then.
+        scenario.waitUntil(() -> {
+            MetadataImage image = scenario.getBroker(scenario.getLeaderId())
+                    .node()
+                    .getController()
+                    .getImage();
+            return image.findTopic(TOPIC_NAME) != null && !image.isUndeletionUnstable(image.findTopic(TOPIC_NAME));
+        });
 
         assertThat(scenario.connectClient(scenario.getLeaderId()).fetchRecords(0, -1))
                 .isEqualTo("offsets=[0, 1, 2]");
