@@ -1,12 +1,16 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.common.MemberMemory;
 import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.group.StaticReplacement;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
+import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.runtime.order.OrderKey;
+import io.epochlog.runtime.order.RequestSender;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -63,12 +67,17 @@ final class ClassicGroupApi {
         this.router = router;
     }
 
-    void joinGroup(RequestContext context, JoinGroupRequestData request, Consumer<ApiMessage> callback) {
+    void joinGroup(
+            RequestContext context, JoinGroupRequestData request, RequestSource source, Consumer<ApiMessage> callback) {
         if (context.apiVersion() == 0) {
             request.setRebalanceTimeoutMs(request.sessionTimeoutMs());
         }
+        RequestSender sender = source.getSender();
+        List<OrderKey> keys = listJoinKeys(request);
         PendingRequest<JoinGroupResponseData> pending = new PendingRequest<>(
                 (coordinatorPartition, reply) -> {
+                    coordinatorPartition.getOrder().checkKeys(sender, keys);
+                    coordinatorPartition.getOrder().recordKeys(sender, keys);
                     coordinatorPartition.updateGroup(
                             request.groupId(), machine -> runJoin(machine, context, request, reply));
                     coordinatorPartition
@@ -90,7 +99,7 @@ final class ClassicGroupApi {
             // Kafka would store the group before it refuses the member.
             pending.fail(Errors.INCONSISTENT_GROUP_PROTOCOL);
         } else {
-            submitRequest(request.groupId(), pending);
+            submitRequest(request.groupId(), pending.reportLateRequestTo(source));
         }
     }
 
@@ -128,17 +137,43 @@ final class ClassicGroupApi {
                         callback::accept));
     }
 
-    void leaveGroup(RequestContext context, LeaveGroupRequestData request, Consumer<ApiMessage> callback) {
+    void leaveGroup(
+            RequestContext context,
+            LeaveGroupRequestData request,
+            RequestSource source,
+            Consumer<ApiMessage> callback) {
         if (context.apiVersion() < FIRST_BATCHED_LEAVE_VERSION) {
             request.setMembers(List.of(new MemberIdentity().setMemberId(request.memberId())));
         }
+        RequestSender sender = source.getSender();
+        // A member ID never denotes a later member, but an instance ID alone can.
+        List<OrderKey> keys = request.members().stream()
+                .filter(member -> member.memberId().isEmpty() && member.groupInstanceId() != null)
+                .map(member -> CoordinatorOrder.createInstanceKey(request.groupId(), member.groupInstanceId()))
+                .toList();
         submitRequest(
                 request.groupId(),
                 new PendingRequest<LeaveGroupResponseData>(
-                        (coordinatorPartition, reply) -> reply.complete(coordinatorPartition.callGroup(
-                                request.groupId(), machine -> runLeave(machine, context, request))),
-                        error -> createLeaveFailure(request, error.error()),
-                        response -> callback.accept(new LeaveGroupResponse(response, context.apiVersion()).data())));
+                                (coordinatorPartition, reply) -> {
+                                    coordinatorPartition.getOrder().checkKeys(sender, keys);
+                                    coordinatorPartition.getOrder().recordKeys(sender, keys);
+                                    reply.complete(coordinatorPartition.callGroup(
+                                            request.groupId(), machine -> runLeave(machine, context, request)));
+                                },
+                                error -> createLeaveFailure(request, error.error()),
+                                response ->
+                                        callback.accept(new LeaveGroupResponse(response, context.apiVersion()).data()))
+                        .reportLateRequestTo(source));
+    }
+
+    /** The first join of a dynamic member only adds one, and undoes nothing. */
+    private static List<OrderKey> listJoinKeys(JoinGroupRequestData request) {
+        if (request.groupInstanceId() != null) {
+            return List.of(CoordinatorOrder.createInstanceKey(request.groupId(), request.groupInstanceId()));
+        }
+        return request.memberId().isEmpty()
+                ? List.of()
+                : List.of(CoordinatorOrder.createMemberKey(request.groupId(), request.memberId()));
     }
 
     private static boolean exceedsLimits(RequestContext context, JoinGroupRequestData request) {

@@ -1,11 +1,16 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TopicFilter;
 import io.epochlog.groups.group.ConsumerHeartbeat;
 import io.epochlog.groups.kafka.KafkaShardFactory;
+import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.runtime.order.OrderKey;
+import io.epochlog.runtime.order.RequestSender;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -33,15 +38,17 @@ final class ConsumerGroupApi {
             RequestContext context,
             ConsumerGroupHeartbeatRequestData request,
             TopicFilter filter,
+            RequestSource source,
             Consumer<ApiMessage> callback) {
         if (context.apiVersion() == 0
                 && request.memberEpoch() == 0
                 && request.memberId().isEmpty()) {
             request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
         }
+        RequestSender sender = source.getSender();
         PendingRequest<ConsumerGroupHeartbeatResponseData> pending = new PendingRequest<>(
                 (coordinatorPartition, reply) ->
-                        reply.complete(runHeartbeat(coordinatorPartition, context, request, filter)),
+                        reply.complete(runHeartbeat(coordinatorPartition, context, request, filter, sender)),
                 error -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(error.error().code())
                         .setErrorMessage(limitLength(error.message())),
@@ -56,7 +63,7 @@ final class ConsumerGroupApi {
                     "group.remote.assignor must be one of " + KafkaShardFactory.ASSIGNOR_NAMES + ", not "
                             + request.serverAssignor()));
         } else {
-            router.submitRequest(request.groupId(), pending);
+            router.submitRequest(request.groupId(), pending.reportLateRequestTo(source));
         }
     }
 
@@ -64,9 +71,18 @@ final class ConsumerGroupApi {
             CoordinatorPartition coordinatorPartition,
             RequestContext context,
             ConsumerGroupHeartbeatRequestData request,
-            TopicFilter filter) {
-        return coordinatorPartition.callGroup(
+            TopicFilter filter,
+            RequestSender sender) {
+        OrderKey memberKey = CoordinatorOrder.createMemberKey(request.groupId(), request.memberId());
+        List<OrderKey> keys = request.instanceId() != null
+                        && request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH
+                ? List.of(memberKey, CoordinatorOrder.createInstanceKey(request.groupId(), request.instanceId()))
+                : List.of(memberKey);
+        coordinatorPartition.getOrder().checkKeys(sender, keys);
+        ConsumerGroupHeartbeatResponseData response = coordinatorPartition.callGroup(
                 request.groupId(), machine -> new ConsumerHeartbeat(machine, context, request, filter).runHeartbeat());
+        coordinatorPartition.getOrder().recordKeys(sender, keys);
+        return response;
     }
 
     /** Error messages quote request fields, and must still fit a protocol string. */

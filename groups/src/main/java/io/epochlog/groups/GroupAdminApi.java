@@ -1,7 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.api.DeletedOffset;
-import io.epochlog.groups.api.GroupClient;
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.common.Responses;
 import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.offsets.CommittedOffset;
@@ -10,6 +10,7 @@ import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.runtime.order.RequestSender;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -90,19 +91,22 @@ final class GroupAdminApi {
     void deleteGroups(
             RequestContext context,
             DeleteGroupsRequestData request,
-            GroupClient client,
+            RequestSource source,
             Consumer<ApiMessage> callback) {
         ResponseBudget budget = new ResponseBudget(context.apiVersion());
+        RequestSender sender = source.getSender();
         Responses.<String, DeletableGroupResult>gatherResponses(
                 request.groupsNames().stream().distinct().toList(),
-                (groupId, onResult) -> DeletionOrder.submitDeletion(
-                        router,
+                (groupId, onResult) -> router.submitRequest(
                         groupId,
-                        client,
-                        (coordinatorPartition, order) -> budget.readWithinBudget(
-                                () -> deleteGroup(coordinatorPartition, context, groupId, order)),
-                        error -> new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()),
-                        onResult),
+                        new PendingRequest<DeletableGroupResult>(
+                                        (coordinatorPartition, reply) -> reply.complete(budget.readWithinBudget(
+                                                () -> deleteGroup(coordinatorPartition, context, groupId, sender))),
+                                        error -> new DeletableGroupResult()
+                                                .setGroupId(groupId)
+                                                .setErrorCode(error.error().code()),
+                                        onResult)
+                                .reportLateRequestTo(source)),
                 results -> callback.accept(
                         new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results))));
     }
@@ -139,7 +143,7 @@ final class GroupAdminApi {
     }
 
     private static DeletableGroupResult deleteGroup(
-            CoordinatorPartition coordinatorPartition, RequestContext context, String groupId, DeletionOrder order) {
+            CoordinatorPartition coordinatorPartition, RequestContext context, String groupId, RequestSender sender) {
         coordinatorPartition
                 .getOffsets()
                 .listTopics(groupId)
@@ -147,12 +151,9 @@ final class GroupAdminApi {
                         topic -> coordinatorPartition.getReleasedOffsets().checkRemoval(groupId, topic.getTopicName()));
         DeletableGroupResult result = coordinatorPartition.callGroup(groupId, machine -> {
             Group group = machine.findGroup();
-            if (group != null && group.isEmpty()) {
-                coordinatorPartition
-                        .getOffsets()
-                        .listTopics(groupId)
-                        .forEach(topic -> order.checkRemoval(coordinatorPartition, topic));
-                order.checkPendingRemoval(coordinatorPartition, groupId, _ -> true);
+            if (group == null || group.isEmpty()) {
+                coordinatorPartition.getOrder().checkGroupDeletion(sender, groupId);
+                coordinatorPartition.getOrder().recordGroupDeletion(sender, groupId);
             }
             return machine.applyResult(machine.getStateMachine().deleteGroups(context, List.of(groupId)))
                     .iterator()

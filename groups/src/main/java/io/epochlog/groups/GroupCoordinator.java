@@ -4,6 +4,7 @@ import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.api.GroupService;
 import io.epochlog.groups.api.GroupSettings;
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TopicFilter;
 import io.epochlog.groups.api.TransactionService;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
@@ -99,25 +100,26 @@ public final class GroupCoordinator implements GroupService {
             ApiMessage request,
             TopicFilter filter,
             GroupClient client,
+            RequestSource source,
             Consumer<ApiMessage> callback) {
         switch (request) {
             case ConsumerGroupHeartbeatRequestData data ->
-                consumerGroups.handleHeartbeat(context, data, filter, callback);
+                consumerGroups.handleHeartbeat(context, data, filter, source, callback);
             case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
-            case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, callback);
+            case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, source, callback);
             case OffsetFetchRequestData data
             when !client.followsCoordinator() ->
                 offsetFetchForwarder.fetchOffsets(context.apiVersion(), data, callback);
             case OffsetFetchRequestData data -> offsetFetches.fetchOffsets(context.apiVersion(), data, callback);
-            case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, client, callback);
+            case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, source, callback);
             case FindCoordinatorRequestData data -> finder.findCoordinators(context, data, callback);
-            case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, callback);
+            case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, source, callback);
             case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
-            case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, callback);
+            case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, source, callback);
             case ListGroupsRequestData data -> listing.listGroups(data, client, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);
             case ConsumerGroupDescribeRequestData data -> admin.describeConsumerGroups(context, data, callback);
-            case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, client, callback);
+            case DeleteGroupsRequestData data -> admin.deleteGroups(context, data, source, callback);
             default -> throw new IllegalArgumentException("apiKey=" + request.apiKey() + " is not a group API");
         }
     }

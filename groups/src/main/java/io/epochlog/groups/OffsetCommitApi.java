@@ -1,20 +1,21 @@
 package io.epochlog.groups;
 
-import io.epochlog.groups.api.GroupClient;
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.log.OffsetRecords;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
+import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.runtime.order.RequestSender;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -47,32 +48,38 @@ final class OffsetCommitApi {
         this.router = router;
     }
 
-    void commitOffsets(RequestContext context, OffsetCommitRequestData request, Consumer<ApiMessage> callback) {
+    void commitOffsets(
+            RequestContext context,
+            OffsetCommitRequestData request,
+            RequestSource source,
+            Consumer<ApiMessage> callback) {
+        RequestSender sender = source.getSender();
         router.submitRequest(
                 request.groupId(),
                 new PendingRequest<OffsetCommitResponseData>(
-                        (coordinatorPartition, reply) ->
-                                reply.complete(runCommit(coordinatorPartition, context, request)),
-                        error -> OffsetCommitRequest.getErrorResponse(request, error.error()),
-                        callback::accept));
+                                (coordinatorPartition, reply) ->
+                                        reply.complete(runCommit(coordinatorPartition, context, request, sender)),
+                                error -> OffsetCommitRequest.getErrorResponse(request, error.error()),
+                                callback::accept)
+                        .reportLateRequestTo(source));
     }
 
     void deleteOffsets(
             RequestContext context,
             OffsetDeleteRequestData request,
-            GroupClient client,
+            RequestSource source,
             Consumer<ApiMessage> callback) {
-        Function<Errors, ApiMessage> errorResponse = error -> new OffsetDeleteResponseData().setErrorCode(error.code());
+        RequestSender sender = source.getSender();
+        PendingRequest<OffsetDeleteResponseData> pending = new PendingRequest<>(
+                (coordinatorPartition, reply) ->
+                        reply.complete(runDelete(coordinatorPartition, context, request, sender)),
+                error -> new OffsetDeleteResponseData()
+                        .setErrorCode(error.error().code()),
+                callback::accept);
         if (request.groupId().isEmpty()) {
-            callback.accept(errorResponse.apply(Errors.INVALID_GROUP_ID));
+            pending.fail(Errors.INVALID_GROUP_ID);
         } else {
-            DeletionOrder.submitDeletion(
-                    router,
-                    request.groupId(),
-                    client,
-                    (coordinatorPartition, order) -> runDelete(coordinatorPartition, context, request, order),
-                    errorResponse,
-                    callback);
+            router.submitRequest(request.groupId(), pending.reportLateRequestTo(source));
         }
     }
 
@@ -84,7 +91,10 @@ final class OffsetCommitApi {
      * since automatic commits repeat it indefinitely, and would then store no progress in any other topic.
      */
     private static OffsetCommitResponseData runCommit(
-            CoordinatorPartition coordinatorPartition, RequestContext context, OffsetCommitRequestData request) {
+            CoordinatorPartition coordinatorPartition,
+            RequestContext context,
+            OffsetCommitRequestData request,
+            RequestSender sender) {
         OffsetCommitRequestData validRequest = new OffsetCommitRequestData()
                 .setGroupId(request.groupId())
                 .setMemberId(request.memberId())
@@ -126,7 +136,7 @@ final class OffsetCommitApi {
         if (!validRequest.topics().isEmpty()) {
             response.merge(
                     error == Errors.NONE
-                            ? storeOffsets(coordinatorPartition, context, validRequest)
+                            ? storeOffsets(coordinatorPartition, context, validRequest, sender)
                             : OffsetCommitRequest.getErrorResponse(validRequest, error));
         }
         return response.build().data();
@@ -183,7 +193,10 @@ final class OffsetCommitApi {
 
     /** Kafka checks the member and builds the records, which go to the offset store instead of its state machine. */
     private static OffsetCommitResponseData storeOffsets(
-            CoordinatorPartition coordinatorPartition, RequestContext context, OffsetCommitRequestData request) {
+            CoordinatorPartition coordinatorPartition,
+            RequestContext context,
+            OffsetCommitRequestData request,
+            RequestSender sender) {
         // Entries that repeat a topic become one change, whose growth can then be computed.
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
         CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result =
@@ -192,8 +205,11 @@ final class OffsetCommitApi {
                             machine.translateGeneration(request.generationIdOrMemberEpoch()));
                     return machine.getStateMachine().commitOffset(context, request);
                 });
-        convertWithinLimits(coordinatorPartition, request.groupId(), result.records())
-                .forEach(coordinatorPartition::changeOffsets);
+        List<OffsetChange> commits = convertWithinLimits(coordinatorPartition, request.groupId(), result.records());
+        CoordinatorOrder order = coordinatorPartition.getOrder();
+        order.checkCommits(sender, request.groupId(), request.memberId(), commits);
+        order.recordCommits(sender, request.groupId(), request.memberId(), commits);
+        commits.forEach(coordinatorPartition::changeOffsets);
         return result.response();
     }
 
@@ -213,7 +229,7 @@ final class OffsetCommitApi {
             CoordinatorPartition coordinatorPartition,
             RequestContext context,
             OffsetDeleteRequestData request,
-            DeletionOrder order) {
+            RequestSender sender) {
         request.topics()
                 .forEach(topic ->
                         coordinatorPartition.getReleasedOffsets().checkRemoval(request.groupId(), topic.name()));
@@ -245,12 +261,10 @@ final class OffsetCommitApi {
                         OffsetChange.createRemoval(request.groupId(), responseTopic.name(), removedIndexes));
             }
         }
-        order.checkPartitionRemovals(coordinatorPartition, removals);
-        order.checkPendingRemoval(
-                coordinatorPartition,
-                request.groupId(),
-                name -> Stream.concat(removals.stream(), pendingRemovals.stream())
-                        .anyMatch(removal -> removal.topicName().equals(name)));
+        List<OffsetChange> allRemovals =
+                Stream.concat(removals.stream(), pendingRemovals.stream()).toList();
+        coordinatorPartition.getOrder().checkOffsetChanges(sender, allRemovals);
+        coordinatorPartition.getOrder().recordOffsetChanges(sender, allRemovals);
         removals.forEach(coordinatorPartition::changeOffsets);
         pendingRemovals.forEach(removal -> coordinatorPartition
                 .getTransactions()

@@ -1,6 +1,7 @@
 package io.epochlog.groups;
 
 import io.epochlog.groups.api.TransactionService;
+import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.groups.transaction.Transaction;
@@ -12,9 +13,12 @@ import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.order.OrderKey;
+import io.epochlog.runtime.order.RequestSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -125,9 +129,14 @@ final class TransactionApi implements TransactionService {
                 return;
             }
             LongPredicate isOwnId = client.createOwnerTest();
+            RequestSender sender = client.getSource().getSender();
+            List<OrderKey> keys = List.of(CoordinatorOrder.createProducerInstanceKey(id));
             submitOperation(
                     id,
-                    coordinator -> {
+                    client,
+                    (coordinator, order) -> {
+                        order.checkKeys(sender, keys);
+                        order.recordKeys(sender, keys);
                         ProducerIdentity producer = coordinator.initProducer(
                                 id, request.transactionTimeoutMs(), claimed, spareProducerId, isOwnId);
                         return new InitProducerIdResponseData()
@@ -211,17 +220,17 @@ final class TransactionApi implements TransactionService {
             List<PartitionId> partitionIds,
             Client client,
             Consumer<Errors> callback) {
-        long openNanos = client.getOpenNanos();
+        RequestSender sender = client.getSource().getSender();
         submitOperation(
                 id,
-                coordinator -> {
-                    checkConnection(coordinator, id, openNanos);
+                client,
+                (coordinator, order) -> {
+                    order.checkAndRecordAddition(sender, claimed, coordinator.hasOngoingTransaction(id));
                     coordinator.addPartitions(id, claimed, partitionIds);
-                    coordinator.recordConnection(id, openNanos);
                     return Errors.NONE;
                 },
                 Function.identity(),
-                error -> respondUnlessOutdated(client, error, () -> callback.accept(error)));
+                callback);
     }
 
     private void endTransaction(EndTxnRequestData request, Client client) {
@@ -239,12 +248,14 @@ final class TransactionApi implements TransactionService {
                     .setErrorCode(Errors.forException(refusal).code()));
             return;
         }
-        long openNanos = client.getOpenNanos();
+        RequestSender sender = client.getSource().getSender();
+        boolean abandonsEpoch = client.abandonsEpochAfterFailedEnd();
         submitOperation(
                 id,
-                coordinator -> {
+                client,
+                (coordinator, order) -> {
                     if (!raisesEpoch) {
-                        checkConnection(coordinator, id, openNanos);
+                        order.checkAndRecordEnd(sender, claimed, abandonsEpoch);
                     }
                     ProducerIdentity next =
                             coordinator.endTransaction(id, claimed, outcome, raisesEpoch, spareProducerId);
@@ -253,44 +264,31 @@ final class TransactionApi implements TransactionService {
                             .setProducerEpoch((short) next.epoch());
                 },
                 error -> new EndTxnResponseData().setErrorCode(adaptError(error, client, FIRST_VERSION_WITH_FENCED)),
-                response -> respondUnlessOutdated(
-                        client, Errors.forCode(response.errorCode()), () -> client.sendResponse(response)));
-    }
-
-    private static void checkConnection(TransactionCoordinator coordinator, String id, long openNanos) {
-        if (coordinator.isConnectionOutdated(id, openNanos)) {
-            throw Errors.NETWORK_EXCEPTION.exception();
-        }
-    }
-
-    /** A client that still awaits the response sends the request again on a new connection. */
-    private static void respondUnlessOutdated(Client client, Errors error, Runnable respond) {
-        if (error == Errors.NETWORK_EXCEPTION) {
-            client.closeConnection();
-        } else {
-            respond.run();
-        }
+                client::sendResponse);
     }
 
     private <T> void submitOperation(
             String id,
-            Function<TransactionCoordinator, T> operation,
+            Client client,
+            BiFunction<TransactionCoordinator, CoordinatorOrder, T> operation,
             Function<Errors, T> errorResponse,
             Consumer<T> callback) {
-        router.submitRequest(id, createRequest(id, operation, errorResponse, callback));
+        router.submitRequest(
+                id, createRequest(id, operation, errorResponse, callback).reportLateRequestTo(client.getSource()));
     }
 
     /** Most refusals end the producer, so only a confirmed coordinator sends one. */
     static <T> PendingRequest<T> createRequest(
             String id,
-            Function<TransactionCoordinator, T> operation,
+            BiFunction<TransactionCoordinator, CoordinatorOrder, T> operation,
             Function<Errors, T> errorResponse,
             Consumer<T> callback) {
         return new PendingRequest<T>(
                         (coordinatorPartition, reply) -> {
                             TransactionCoordinator coordinator =
                                     coordinatorPartition.getTransactions().getCoordinator();
-                            coordinator.runOperation(id, () -> operation.apply(coordinator), reply);
+                            coordinator.runOperation(
+                                    id, () -> operation.apply(coordinator, coordinatorPartition.getOrder()), reply);
                         },
                         error -> errorResponse.apply(error.error()),
                         callback)

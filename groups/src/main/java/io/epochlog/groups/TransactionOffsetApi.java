@@ -13,15 +13,14 @@ import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionReply.Status;
 import io.epochlog.replication.transaction.TransactionRequest;
+import io.epochlog.runtime.order.RequestSender;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
@@ -55,7 +54,7 @@ final class TransactionOffsetApi {
 
     void commitOffsets(TxnOffsetCommitRequestData request, TransactionService.Client client) {
         RequestContext context = client.getContext();
-        long openNanos = client.getOpenNanos();
+        RequestSender sender = client.getSource().getSender();
         Consumer<Errors> onError =
                 error -> client.sendResponse(TxnOffsetCommitRequest.getErrorResponse(request, error));
         // The commit stays with this leadership, because the marker can go to any other.
@@ -69,6 +68,7 @@ final class TransactionOffsetApi {
         Verifications running = verificationsByWriter.computeIfAbsent(writer, _ -> new Verifications());
         running.count++;
         boolean adding = context.apiVersion() >= FIRST_VERSION_ADDING_PARTITION;
+        boolean mayOutliveAbort = !adding && client.mayAbandonOffsetCommit();
         channel.sendRequest(
                 new TransactionRequest.Verify(producer, partition.getPartitionId(), request.transactionalId(), adding),
                 verdict -> {
@@ -80,17 +80,12 @@ final class TransactionOffsetApi {
                         return;
                     }
                     PendingOffsets.Owner owner = new PendingOffsets.Owner(producer, verdict.transactionNumber());
-                    partition.submitRequest(new PendingRequest<Optional<ApiMessage>>(
-                            (coordinatorPartition, reply) -> reply.complete(
-                                    coordinatorPartition
-                                                    .getTransactions()
-                                                    .getPendingOffsets()
-                                                    .isConnectionOutdated(owner, openNanos)
-                                            ? Optional.empty()
-                                            : Optional.of(runCommit(
-                                                    coordinatorPartition, context, request, owner, openNanos))),
-                            error -> Optional.of(TxnOffsetCommitRequest.getErrorResponse(request, error.error())),
-                            response -> response.ifPresentOrElse(client::sendResponse, client::closeConnection)));
+                    partition.submitRequest(new PendingRequest<TxnOffsetCommitResponseData>(
+                                    (coordinatorPartition, reply) -> reply.complete(runCommit(
+                                            coordinatorPartition, context, request, owner, sender, mayOutliveAbort)),
+                                    error -> TxnOffsetCommitRequest.getErrorResponse(request, error.error()),
+                                    client::sendResponse)
+                            .reportLateRequestTo(client.getSource()));
                 });
     }
 
@@ -131,7 +126,18 @@ final class TransactionOffsetApi {
             RequestContext context,
             TxnOffsetCommitRequestData request,
             PendingOffsets.Owner owner,
-            long openNanos) {
+            RequestSender sender,
+            boolean mayOutliveAbort) {
+        coordinatorPartition
+                .getOrder()
+                .checkPendingCommits(
+                        sender,
+                        owner.producer(),
+                        mayOutliveAbort,
+                        coordinatorPartition
+                                .getTransactions()
+                                .getPendingOffsets()
+                                .hasOffsets(owner));
         boolean usesTopicIds = context.apiVersion() >= FIRST_TOPIC_ID_VERSION;
         TxnOffsetCommitResponse.Builder response = TxnOffsetCommitResponse.newBuilder(usesTopicIds);
         TxnOffsetCommitRequestData validRequest = request.duplicate();
@@ -173,8 +179,9 @@ final class TransactionOffsetApi {
                     .checkPendingOffsets(commits.stream()
                             .mapToLong(PendingOffsets::estimateHeapBytes)
                             .sum());
-            commits.forEach(
-                    commit -> coordinatorPartition.getTransactions().addPendingCommit(owner, commit, openNanos));
+            coordinatorPartition.getOrder().recordPendingCommits(sender, owner.producer(), request.groupId(), commits);
+            commits.forEach(commit ->
+                    coordinatorPartition.getTransactions().getPendingOffsets().addCommit(owner, commit));
             response.merge(result.response());
         }
         return response.build().data();

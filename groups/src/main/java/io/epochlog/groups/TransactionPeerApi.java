@@ -40,7 +40,7 @@ record TransactionPeerApi(ControllerChannel controller, CoordinatorPartitionRout
         String id = request.transactionalId();
         PendingRequest<TransactionReply> pending = TransactionApi.createRequest(
                 id,
-                coordinator -> {
+                (coordinator, _) -> {
                     if (request.isRefusalReport()) {
                         coordinator.markRollbackOnly(id, request.producer());
                         return TransactionReply.ENDED;

@@ -32,6 +32,7 @@ import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.runtime.order.RequestSender;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.net.InetAddress;
@@ -79,15 +80,16 @@ public final class CoordinatorFixture {
     public InMemoryLeader leader;
     public boolean controllerAvailable = true;
     boolean clientMergesListings = true;
-    boolean clientAwaitsResponse;
+
+    /** The connection of the following requests. */
+    FakeRequestSource connection = FakeRequestSource.NEVER_LATE;
 
     /** Committed metadata that the broker applies only when it asks for a refresh. */
     final List<MetadataRecord> unappliedRecords = new ArrayList<>();
 
     private final GroupSettings settings;
     private final GroupClient groupClient = PartialFakes.adaptTo(GroupClient.class, this);
-    private long abandonmentNanos = Long.MAX_VALUE;
-    private long lastArrivalNanos;
+    private long lastConnectionId = 1;
     private MetadataImage image = MetadataImage.EMPTY;
     private NodeRuntime runtime;
     private GroupCoordinator coordinator;
@@ -307,12 +309,13 @@ public final class CoordinatorFixture {
                 ? filtersByMemberId.getOrDefault(heartbeat.memberId(), TopicFilter.ALLOW_ALL)
                 : TopicFilter.ALLOW_ALL;
         int[] responseCount = {0};
-        lastArrivalNanos = runtime.loop().getMonotonicNanos();
+        FakeRequestSource source = connection;
         runtime.loop()
-                .execute(() -> coordinator.handleRequest(context, decodedRequest, filter, groupClient, response -> {
-                    assertThat(++responseCount[0]).isOne();
-                    callback.accept((T) copyMessage(response, api.messageType.newResponse(), version));
-                }));
+                .execute(() ->
+                        coordinator.handleRequest(context, decodedRequest, filter, groupClient, source, response -> {
+                            assertThat(++responseCount[0]).isOne();
+                            callback.accept((T) copyMessage(response, api.messageType.newResponse(), version));
+                        }));
     }
 
     <T extends ApiMessage> CompletableFuture<T> send(ApiMessage request, int version) {
@@ -340,26 +343,12 @@ public final class CoordinatorFixture {
         return response.join();
     }
 
-    /** Makes all later requests count as sent before now, by a client that has given up. */
-    void abandonRequests() {
-        abandonmentNanos = runtime.loop().getMonotonicNanos();
+    /** Sends the following requests on a new connection, and returns it. */
+    FakeRequestSource openConnection() {
         simulation.runForMs(1);
-    }
-
-    public long getConfirmationNanos() {
-        return abandonmentNanos;
-    }
-
-    public void confirmRequest(Consumer<Boolean> callback) {
-        if (!clientAwaitsResponse) {
-            callback.accept(false);
-            return;
-        }
-        long arrivalNanos = lastArrivalNanos;
-        runtime.loop().scheduleMs(2_000, () -> {
-            abandonmentNanos = arrivalNanos;
-            callback.accept(true);
-        });
+        connection = new FakeRequestSource(
+                new RequestSender(++lastConnectionId, runtime.loop().getMonotonicNanos()));
+        return connection;
     }
 
     public boolean followsCoordinator() {

@@ -38,6 +38,10 @@ public final class InMemoryLeader {
         this.log = log;
     }
 
+    public long computeTakeoverNanos(long nowNanos) {
+        return nowNanos;
+    }
+
     public void reportUnreadableLog() {
         unreadableLogReported = true;
     }

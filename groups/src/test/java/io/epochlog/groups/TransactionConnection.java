@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TransactionService;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -12,8 +13,16 @@ record TransactionConnection(RequestContext context, CompletableFuture<ApiMessag
         return context;
     }
 
-    public long getOpenNanos() {
-        return 0;
+    public RequestSource getSource() {
+        return FakeRequestSource.NEVER_LATE;
+    }
+
+    public boolean abandonsEpochAfterFailedEnd() {
+        return false;
+    }
+
+    public boolean mayAbandonOffsetCommit() {
+        return true;
     }
 
     public long takeProducerId(int modulus, int remainder) {

@@ -9,6 +9,7 @@ import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AuthorizedOperations;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
 import java.nio.ByteBuffer;
@@ -83,7 +84,12 @@ final class GroupHandler implements RequestDecoder {
         }
         clearDefaultEpochs(session, request);
         groups.handleRequest(
-                context, request, AccessGate.createTopicFilter(broker, session), session.getGroupClient(), response -> {
+                context,
+                request,
+                AccessGate.createTopicFilter(broker, session),
+                session.getGroupClient(),
+                new OrderedRequest(exchange, context.header.apiKey()),
+                response -> {
                     if (!isIgnoredError(exchange, response)) {
                         sendResponse(exchange, request, response);
                     } else if (!session.isClosed()) {
@@ -174,7 +180,6 @@ final class GroupHandler implements RequestDecoder {
         } else {
             addAuthorizedOperations(session, request, response);
             exchange.sendResponse(response);
-            session.getGroupClient().closeIfReconnectRequired();
         }
     }
 }

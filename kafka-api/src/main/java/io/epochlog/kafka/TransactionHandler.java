@@ -1,9 +1,14 @@
 package io.epochlog.kafka;
 
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TransactionService;
+import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.kafka.produce.InitProducerIdHandler;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.RequestDecoder;
+import io.epochlog.runtime.order.OrderKey;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -11,12 +16,17 @@ import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestContext;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the transaction coordinator's APIs and InitProducerId, and delegates them. */
 record TransactionHandler(TransactionService transactions, InitProducerIdHandler producerIds, OffsetCommitStalls stalls)
         implements RequestDecoder {
+    private static final int KAFKA_PYTHON_OFFSET_COMMIT_VERSION = 2;
+
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
         CoordinatorRequest request = CoordinatorRequest.decodeFrom(header, body);
@@ -31,11 +41,30 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
             stalls.recordRequest(exchange.getSession(), request.body());
             GroupHandler.clearDefaultEpochs(exchange.getSession(), request.body());
             transactions.handleRequest(
-                    request.body(), new ExchangeClient(exchange, request.createContext(exchange), producerIds));
+                    request.body(),
+                    new ExchangeClient(
+                            exchange,
+                            new OrderedRequest(
+                                    exchange,
+                                    request.header().apiKey(),
+                                    findRetryKey(exchange.getSession().getProfile(), request.body())),
+                            request.createContext(exchange),
+                            producerIds));
         };
     }
 
-    private record ExchangeClient(Exchange exchange, RequestContext context, InitProducerIdHandler producerIds)
+    /** A connection belongs to one producer, which has at most one request of each of these APIs in flight. */
+    private static @Nullable OrderKey findRetryKey(ClientProfile profile, ApiMessage request) {
+        return profile.hasBehavior(
+                        request instanceof TxnOffsetCommitRequestData
+                                ? ClientBehavior.DISCONNECTS_AFTER_TIMEOUT
+                                : ClientBehavior.HANGS_AFTER_DISCONNECT)
+                ? OrderKey.createKey(ApiKeys.forId(request.apiKey()))
+                : null;
+    }
+
+    private record ExchangeClient(
+            Exchange exchange, OrderedRequest source, RequestContext context, InitProducerIdHandler producerIds)
             implements TransactionService.Client {
         @Override
         public RequestContext getContext() {
@@ -43,8 +72,19 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
         }
 
         @Override
-        public long getOpenNanos() {
-            return exchange.getSession().getOpenNanos();
+        public RequestSource getSource() {
+            return source;
+        }
+
+        @Override
+        public boolean abandonsEpochAfterFailedEnd() {
+            return source.failsAfterDisconnect();
+        }
+
+        @Override
+        public boolean mayAbandonOffsetCommit() {
+            return exchange.getVersion() != KAFKA_PYTHON_OFFSET_COMMIT_VERSION
+                    || !exchange.getSession().getProfile().hasBehavior(ClientBehavior.NEVER_ABANDONS_OFFSET_COMMIT);
         }
 
         @Override

@@ -156,7 +156,7 @@ public final class TestCluster {
                 channel,
                 replicas,
                 store,
-                (_, request, _, _, callback) -> {
+                (_, request, _, _, _, callback) -> {
                     groupRequests.add(request);
                     groupCallbacks.add(callback);
                 },

@@ -79,7 +79,7 @@ public class BlockingConnection implements Closeable {
     public <R extends AbstractResponse> R sendRequest(AbstractRequest request, Class<R> responseType)
             throws IOException {
         EncodedRequest encoded =
-                EncodedRequest.encodeRequest(request.data(), request.version(), clientId, ++correlationId);
+                EncodedRequest.encodeRequest(request.data(), request.version(), clientId, correlationId++);
         writeFrame(encoded.payload());
         return responseType.cast(
                 AbstractResponse.parseResponse(readFrame(), encoded.decoder().header()));

@@ -1,15 +1,7 @@
 package io.epochlog.groups.api;
 
-import java.util.function.Consumer;
-
 /** What the sender's connection knows of one group request. Confined to the state thread. */
 public interface GroupClient {
-    /** Returns a monotonic time at which the client had not abandoned the request. */
-    long getConfirmationNanos();
-
-    /** Reports, possibly inside the call, whether {@link #getConfirmationNanos} has advanced to a lower bound of the request's arrival. */
-    void confirmRequest(Consumer<Boolean> callback);
-
     /** Returns whether the client repeats an OffsetFetch at the coordinator after NOT_COORDINATOR. */
     boolean followsCoordinator();
 

@@ -36,6 +36,7 @@ public interface GroupService {
             ApiMessage request,
             TopicFilter filter,
             GroupClient client,
+            RequestSource source,
             Consumer<ApiMessage> callback);
 
     /** R17: passes a group's offsets that were deleted and can be restored, or nothing unless this broker coordinates it. */

@@ -26,8 +26,13 @@ public interface TransactionService {
     interface Client {
         RequestContext getContext();
 
-        /** Returns the monotonic time at which the connection was accepted. */
-        long getOpenNanos();
+        RequestSource getSource();
+
+        /** Returns whether the client never repeats this EndTxn, and after a failure continues only in a new producer epoch. */
+        boolean abandonsEpochAfterFailedEnd();
+
+        /** Returns whether the client can give up on this TxnOffsetCommit, abort, and continue in the same producer epoch. */
+        boolean mayAbandonOffsetCommit();
 
         /** Returns an unused producer ID that has {@code remainder} modulo {@code modulus}, or -1 if the broker has none now. Throws an {@code ApiException} if it never will. */
         long takeProducerId(int modulus, int remainder);

@@ -3,7 +3,6 @@ package io.epochlog.groups.log;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.common.GroupMetrics;
 import io.epochlog.groups.common.TopicCatalog;
-import io.epochlog.groups.offsets.PartitionCommitTimes;
 import io.epochlog.runtime.EventLoop;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,8 +16,6 @@ public interface OffsetsLogContext {
     GroupMetrics getMetrics();
 
     TopicCatalog getTopics();
-
-    PartitionCommitTimes getCommitTimes();
 
     /** Counts and logs a refusal at a memory limit, since most responses have no field for {@code message}. */
     ApiException recordRefusal(Errors error, String message);

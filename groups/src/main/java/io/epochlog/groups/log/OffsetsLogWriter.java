@@ -4,8 +4,6 @@ import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.common.GroupMetrics;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
-import io.epochlog.groups.offsets.PartitionCommitTimes;
-import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.PacedTask;
@@ -39,7 +37,6 @@ public final class OffsetsLogWriter {
     private final CoordinatorPartitionLog log;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
-    private final PartitionCommitTimes commitTimes;
     private final CoordinatorPartitionTables tables;
     private final OffsetsLogContext context;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
@@ -79,7 +76,6 @@ public final class OffsetsLogWriter {
         this.tables = tables;
         this.context = context;
         this.offsets = offsets;
-        this.commitTimes = context.getCommitTimes();
         this.loop = context.getLoop();
         this.settings = context.getSettings();
         this.metrics = context.getMetrics();
@@ -121,11 +117,6 @@ public final class OffsetsLogWriter {
     public void addOffsetChange(OffsetChange change) {
         encodeOffsets(change);
         offsets.applyChange(change);
-        TopicOffsets topic = offsets.findTopic(change.groupId(), change.topicName());
-        if (topic != null && !change.removal()) {
-            topic.setLastCommitNanos(loop.getMonotonicNanos());
-            commitTimes.recordCommit(change, topic.getLastCommitNanos());
-        }
         writeTask.requestRun();
     }
 

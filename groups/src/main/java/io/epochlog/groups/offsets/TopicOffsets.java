@@ -29,7 +29,6 @@ public final class TopicOffsets {
     private byte[][] blocks = new byte[0][];
     private int offsetCount;
     private long heapBytes;
-    private long lastCommitNanos = Long.MIN_VALUE;
 
     TopicOffsets(String groupId, String topicName, Uuid topicId) {
         this.groupId = groupId;
@@ -48,15 +47,6 @@ public final class TopicOffsets {
 
     public Uuid getTopicId() {
         return topicId;
-    }
-
-    /** Returns the monotonic time of the last commit, or {@link Long#MIN_VALUE} if there was none since the load. */
-    public long getLastCommitNanos() {
-        return lastCommitNanos;
-    }
-
-    public void setLastCommitNanos(long timeNanos) {
-        lastCommitNanos = timeNanos;
     }
 
     public int getOffsetCount() {

@@ -11,10 +11,10 @@ import io.epochlog.groups.log.OffsetsLogWriter;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
-import io.epochlog.groups.offsets.PartitionCommitTimes;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Timer;
+import io.epochlog.runtime.order.RequestOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,10 +54,10 @@ public final class CoordinatorPartition implements GroupHost {
     private final ReleasedOffsets releasedOffsets;
     private final SuccessorOffsets successorOffsets;
     private final RestorableOffsets restorableOffsets;
+    private final CoordinatorOrder order;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
     private @Nullable Timer expiryTimer;
-    private final long loadNanos;
     private boolean closed;
 
     /** A request's work on the group thread. It completes {@code reply}, now or in a later operation, or throws. */
@@ -69,12 +69,13 @@ public final class CoordinatorPartition implements GroupHost {
             GroupThread thread,
             PartitionId partitionId,
             CoordinatorPartitionLog log,
+            RequestOrder requestOrder,
             LiveRecords liveRecords,
             OffsetStore offsets,
             CoordinatorPartitionTables tables,
             long logSizeBytes) {
         this.thread = thread;
-        this.loadNanos = thread.getLoop().getMonotonicNanos();
+        this.order = new CoordinatorOrder(requestOrder, partitionId.index());
         this.liveRecords = liveRecords;
         this.offsets = offsets;
         this.tables = tables;
@@ -170,12 +171,8 @@ public final class CoordinatorPartition implements GroupHost {
         return groupIds.stream().map(this::summarizeGroup).toList();
     }
 
-    public long getLoadNanos() {
-        return loadNanos;
-    }
-
-    public PartitionCommitTimes getCommitTimes() {
-        return thread.getCommitTimes();
+    public CoordinatorOrder getOrder() {
+        return order;
     }
 
     /** Applies a commit or a removal that is outside any transaction. */

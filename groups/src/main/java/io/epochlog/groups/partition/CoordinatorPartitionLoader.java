@@ -6,6 +6,7 @@ import io.epochlog.groups.log.LiveRecords;
 import io.epochlog.groups.log.OffsetsLogFormat;
 import io.epochlog.groups.offsets.OffsetStore;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.order.RequestOrder;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds a coordinator partition from the batches of its log, and owns it afterwards. Confined to the group thread. */
 final class CoordinatorPartitionLoader {
     private final GroupThread thread;
+    private final RequestOrder order;
     private final LiveRecords liveRecords = new LiveRecords();
     private final OffsetStore offsets = new OffsetStore();
     private final CoordinatorPartitionTables tables = CoordinatorPartitionTables.createEmpty();
@@ -20,8 +22,9 @@ final class CoordinatorPartitionLoader {
     private long logSizeBytes;
     private @Nullable CoordinatorPartition coordinatorPartition;
 
-    CoordinatorPartitionLoader(GroupThread thread) {
+    CoordinatorPartitionLoader(GroupThread thread, RequestOrder order) {
         this.thread = thread;
+        this.order = order;
         this.decoder = new OffsetsLogFormat.Decoder(
                 liveRecords::applyRecord,
                 offsets::applyChange,
@@ -37,7 +40,7 @@ final class CoordinatorPartitionLoader {
 
     void startCoordinatorPartition(PartitionId partitionId, CoordinatorPartitionLog log) {
         coordinatorPartition =
-                new CoordinatorPartition(thread, partitionId, log, liveRecords, offsets, tables, logSizeBytes);
+                new CoordinatorPartition(thread, partitionId, log, order, liveRecords, offsets, tables, logSizeBytes);
         coordinatorPartition.start();
     }
 

@@ -5,6 +5,7 @@ import io.epochlog.groups.log.OffsetsLogFormat;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.order.RequestOrder;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.record.BatchHeader;
@@ -61,12 +62,13 @@ final class CoordinatorPartitionSession {
         }
     }
 
-    CoordinatorPartitionSession(EventLoop loop, GroupThread thread, PartitionLeader leader, Listener listener) {
+    CoordinatorPartitionSession(
+            EventLoop loop, GroupThread thread, PartitionLeader leader, RequestOrder order, Listener listener) {
         this.loop = loop;
         this.thread = thread;
         this.leader = leader;
         this.listener = listener;
-        this.loader = new CoordinatorPartitionLoader(thread);
+        this.loader = new CoordinatorPartitionLoader(thread, order);
         this.startNanos = loop.getMonotonicNanos();
     }
 

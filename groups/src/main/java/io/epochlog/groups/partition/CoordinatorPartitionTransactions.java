@@ -1,7 +1,6 @@
 package io.epochlog.groups.partition;
 
 import io.epochlog.groups.log.CoordinatorPartitionTables;
-import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.transaction.PendingOffsets;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.groups.transaction.TransactionCoordinator;
@@ -32,7 +31,6 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     private final PendingOffsets pendingOffsets;
     private Set<PendingOffsets.Owner> reviewedOwners = Set.of();
     private @Nullable Timer reviewTimer;
-    private long lastPendingCommitNanos = Long.MIN_VALUE;
 
     /** Also read on the state thread. */
     private volatile boolean closed;
@@ -50,8 +48,7 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
                 tables.registrations(),
                 this,
                 thread.getMetrics().transactions());
-        pendingOffsets =
-                new PendingOffsets(tables.pendingOffsets(), thread.getLoop().getMonotonicNanos());
+        pendingOffsets = new PendingOffsets(tables.pendingOffsets());
     }
 
     void startTasks() {
@@ -73,17 +70,10 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
         return pendingOffsets;
     }
 
-    public void addPendingCommit(PendingOffsets.Owner owner, OffsetChange commit, long connectionOpenNanos) {
-        lastPendingCommitNanos = thread.getLoop().getMonotonicNanos();
-        pendingOffsets.addCommit(owner, commit, connectionOpenNanos);
-    }
-
-    /** Returns an upper bound of the arrival of every pending offset since the load. */
-    public long getLastPendingCommitNanos() {
-        return lastPendingCommitNanos;
-    }
-
     public void endPendingOffsets(PendingOffsets.Owner owner, boolean committed) {
+        if (!committed) {
+            coordinatorPartition.getOrder().recordAbort(owner.producer());
+        }
         pendingOffsets
                 .endTransaction(owner, committed)
                 .forEach(coordinatorPartition.getRestorableOffsets()::applyPendingCommit);

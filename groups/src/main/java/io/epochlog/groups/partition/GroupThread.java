@@ -9,7 +9,6 @@ import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.group.GroupContext;
 import io.epochlog.groups.kafka.GroupScheduler;
 import io.epochlog.groups.kafka.KafkaShardFactory;
-import io.epochlog.groups.offsets.PartitionCommitTimes;
 import io.epochlog.groups.transaction.MarkerSender;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
@@ -21,6 +20,7 @@ import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Mailbox;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.runtime.order.StampTable;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +43,9 @@ public final class GroupThread implements GroupContext {
     private static final Logger LOG = LoggerFactory.getLogger(GroupThread.class);
     private static final long REFUSAL_LOG_INTERVAL_MS = 10_000;
 
+    /** The heap of the {@link StampTable}, relative to {@code group.offsets.max.bytes} and in addition to it. */
+    private static final int STAMP_HEAP_PERCENT = 5;
+
     private final EventLoop loop;
     private final GroupSettings settings;
     private final GroupMetrics metrics;
@@ -55,7 +58,7 @@ public final class GroupThread implements GroupContext {
     private final MemberMemory memberMemory;
     private final RegexMatcher regexMatcher;
     private final SessionClock sessionClock;
-    private final PartitionCommitTimes commitTimes = new PartitionCommitTimes();
+    private final StampTable stamps;
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
     private final Set<CoordinatorPartition> coordinatorPartitions = new LinkedHashSet<>();
@@ -81,6 +84,8 @@ public final class GroupThread implements GroupContext {
         this.inbox = Mailbox.createPaced(runtime.loop(), loop, intervalNanos);
         this.outbox = Mailbox.createPaced(loop, runtime.loop(), intervalNanos);
         this.memberMemory = new MemberMemory(settings.maxMemberBytes());
+        this.stamps = new StampTable(
+                Math.toIntExact(settings.maxOffsetBytes() * STAMP_HEAP_PERCENT / 100 / StampTable.ENTRY_HEAP_BYTES));
         this.regexMatcher = new RegexMatcher(loop);
         this.sessionClock = new SessionClock(loop);
         loop.execute(this::loadKafkaClasses);
@@ -182,9 +187,8 @@ public final class GroupThread implements GroupContext {
         return sessionClock;
     }
 
-    @Override
-    public PartitionCommitTimes getCommitTimes() {
-        return commitTimes;
+    StampTable getStamps() {
+        return stamps;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.epochlog.replication.api.LeaderListener;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
+import io.epochlog.runtime.order.RequestOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -20,6 +21,7 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
     private final EventLoop loop;
     private final GroupThread thread;
     private final PartitionLeader leader;
+    private final RequestOrder order;
     private List<PendingRequest<?>> waitingRequests = new ArrayList<>();
     private @Nullable Timer waitTimer;
     private @Nullable CoordinatorPartitionSession session;
@@ -28,6 +30,7 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
         this.loop = loop;
         this.thread = thread;
         this.leader = leader;
+        order = new RequestOrder(loop, thread.getStamps(), leader.computeTakeoverNanos(loop.getMonotonicNanos()));
     }
 
     void start() {
@@ -91,7 +94,7 @@ public final class OffsetsPartition implements LeaderListener, CoordinatorPartit
         if (leader.hasEnded()) {
             leader.removeListener(this);
         } else if (leader.isServing()) {
-            session = new CoordinatorPartitionSession(loop, thread, leader, this);
+            session = new CoordinatorPartitionSession(loop, thread, leader, order, this);
             session.startLoad();
         } else {
             scheduleSession();

@@ -1,9 +1,11 @@
 package io.epochlog.groups.partition;
 
+import io.epochlog.groups.api.RequestSource;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request on its way through a coordinator partition. Only the first outcome reaches the callback. Confined to the
@@ -13,6 +15,7 @@ public final class PendingRequest<T> {
     private final CoordinatorPartition.Operation<T> operation;
     private final Function<ApiError, T> errorResponse;
     private final Consumer<T> callback;
+    private @Nullable RequestSource source;
     private boolean confirmationRequired;
     private boolean errorConfirmationRequired;
     private boolean finished;
@@ -36,6 +39,12 @@ public final class PendingRequest<T> {
         return this;
     }
 
+    /** Required if the operation checks the {@link CoordinatorOrder}. */
+    public PendingRequest<T> reportLateRequestTo(RequestSource requestSource) {
+        source = requestSource;
+        return this;
+    }
+
     boolean isConfirmationRequired(boolean failed) {
         return confirmationRequired || (failed && errorConfirmationRequired);
     }
@@ -53,7 +62,10 @@ public final class PendingRequest<T> {
 
     public void fail(ApiError error) {
         if (!finished) {
-            complete(errorResponse.apply(error));
+            complete(errorResponse.apply(
+                    source != null && error.is(CoordinatorOrder.LATE_REQUEST)
+                            ? new ApiError(source.refuseLateRequest())
+                            : error));
         }
     }
 

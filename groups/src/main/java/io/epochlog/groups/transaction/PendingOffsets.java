@@ -26,7 +26,6 @@ public final class PendingOffsets {
     private final RecordTable<Long, PendingOffset> table;
     private final Map<Position, Set<PendingOffset>> offsetsByPosition = new HashMap<>();
     private final Map<Owner, Set<PendingOffset>> offsetsByOwner = new LinkedHashMap<>();
-    private final ConnectionOrder<Owner> connectionOrder;
     private long nextSequence;
 
     /** The transaction of some offsets. */
@@ -34,9 +33,8 @@ public final class PendingOffsets {
 
     private record Position(String groupId, String topicName, int partitionIndex) {}
 
-    public PendingOffsets(RecordTable<Long, PendingOffset> table, long loadNanos) {
+    public PendingOffsets(RecordTable<Long, PendingOffset> table) {
         this.table = table;
-        connectionOrder = new ConnectionOrder<>(loadNanos);
         table.sortValues(Comparator.comparingLong(PendingOffset::sequence));
         table.getValues().forEach(this::addToIndexes);
     }
@@ -71,12 +69,11 @@ public final class PendingOffsets {
         return List.copyOf(offsetsByOwner.keySet());
     }
 
-    /** Returns whether a commit from that connection can be a delayed copy, which would replace the transaction's later offsets. */
-    public boolean isConnectionOutdated(Owner owner, long connectionOpenNanos) {
-        return offsetsByOwner.containsKey(owner) && connectionOrder.isOutdated(owner, connectionOpenNanos);
+    public boolean hasOffsets(Owner owner) {
+        return offsetsByOwner.containsKey(owner);
     }
 
-    public void addCommit(Owner owner, OffsetChange commit, long connectionOpenNanos) {
+    public void addCommit(Owner owner, OffsetChange commit) {
         UUID topicId = TopicCatalog.toUuid(commit.topicId());
         removeOffsets(commit, other -> getOwner(other).equals(owner));
         for (CommittedOffset offset : commit.offsets()) {
@@ -91,7 +88,6 @@ public final class PendingOffsets {
                     false);
             table.putValue(pending.sequence(), pending);
             addToIndexes(pending);
-            connectionOrder.recordAddition(owner, connectionOpenNanos);
         }
     }
 
@@ -180,9 +176,6 @@ public final class PendingOffsets {
         table.putValue(pending.sequence(), null);
         removeFromIndex(offsetsByPosition, getPosition(pending), pending);
         removeFromIndex(offsetsByOwner, getOwner(pending), pending);
-        if (!offsetsByOwner.containsKey(getOwner(pending))) {
-            connectionOrder.removeKey(getOwner(pending));
-        }
     }
 
     private static <K> void removeFromIndex(Map<K, Set<PendingOffset>> index, K key, PendingOffset pending) {

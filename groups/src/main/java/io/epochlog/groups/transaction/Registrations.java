@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +26,11 @@ final class Registrations {
     private final EventLoop clock;
     private final RecordTable<String, ProducerRegistration> table;
     private final TransactionHost host;
-    private final Consumer<String> removalListener;
     private final Map<Long, String> idsByTransactionOwner = new HashMap<>();
     private final long loadWallClockMs;
     private final long loadMonotonicMs;
 
-    Registrations(
-            EventLoop clock,
-            RecordTable<String, ProducerRegistration> table,
-            TransactionHost host,
-            Consumer<String> removalListener) {
-        this.removalListener = removalListener;
+    Registrations(EventLoop clock, RecordTable<String, ProducerRegistration> table, TransactionHost host) {
         this.clock = clock;
         this.table = table;
         this.host = host;
@@ -105,7 +98,6 @@ final class Registrations {
     void removeRegistration(ProducerRegistration registration) {
         removeFromIndex(registration);
         table.putValue(registration.transactionalId(), null);
-        removalListener.accept(registration.transactionalId());
     }
 
     private void addToIndex(ProducerRegistration registration) {

@@ -41,7 +41,6 @@ public final class TransactionCoordinator {
     private final TransactionHost host;
     private final TransactionMetrics metrics;
     private final Registrations registrations;
-    private final ConnectionOrder<String> connectionOrder;
     private final Map<String, Timer> timeoutsById = new HashMap<>();
     private final Map<String, Set<Runnable>> waitersById = new HashMap<>();
 
@@ -54,19 +53,12 @@ public final class TransactionCoordinator {
         this.table = table;
         this.host = host;
         this.metrics = metrics;
-
-        connectionOrder = new ConnectionOrder<>(clock.getMonotonicNanos());
-        registrations = new Registrations(clock, table, host, connectionOrder::removeKey);
+        registrations = new Registrations(clock, table, host);
     }
 
-    /** See {@link ConnectionOrder}. Follows {@link #addPartitions} for a client's own request. */
-    public void recordConnection(String id, long connectionOpenNanos) {
-        connectionOrder.recordAddition(id, connectionOpenNanos);
-    }
-
-    /** Returns whether a request of protocol version 1 from that connection could be meant for an earlier transaction. */
-    public boolean isConnectionOutdated(String id, long connectionOpenNanos) {
-        return table.findValue(id) != null && connectionOrder.isOutdated(id, connectionOpenNanos);
+    public boolean hasOngoingTransaction(String id) {
+        ProducerRegistration known = table.findValue(id);
+        return known != null && known.findOngoingTransaction() != null;
     }
 
     /** Finishes the decided transactions. Timeouts start anew, since another broker's clock measured them so far. */
@@ -123,7 +115,6 @@ public final class TransactionCoordinator {
             ProducerIdentity producer = createIdentity(spareProducerId);
             registrations.addRegistration(new ProducerRegistration(
                     id, producer, handover, timeoutMs, null, clock.getWallClockMs(), host.getLastForcedEpoch()));
-            connectionOrder.trustAllConnections(id);
             return producer;
         }
         Cause cause = known.findHandoverCause(claimed);
@@ -155,7 +146,6 @@ public final class TransactionCoordinator {
                 predatesForcedElection(known) ? null : last,
                 clock.getWallClockMs(),
                 host.getLastForcedEpoch()));
-        connectionOrder.trustAllConnections(id);
         return producer;
     }
 

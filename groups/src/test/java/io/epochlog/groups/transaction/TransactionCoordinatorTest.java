@@ -71,18 +71,6 @@ class TransactionCoordinatorTest {
     }
 
     @Test
-    void distrustsConnectionsOlderThanTransactionOrLoad() {
-        host.simulation.runForMs(1_000);
-        beginTransaction(producer);
-        host.coordinator.recordConnection(ID, 20);
-        assertThat(host.coordinator.isConnectionOutdated(ID, 19)).isTrue();
-        assertThat(host.coordinator.isConnectionOutdated(ID, 20)).isFalse();
-        host.loadCommittedRecords();
-        assertThat(host.coordinator.isConnectionOutdated(ID, 20)).isTrue();
-        assertThat(host.coordinator.isConnectionOutdated(ID, Long.MAX_VALUE)).isFalse();
-    }
-
-    @Test
     void timeoutRestartsAtLoadAndFencesCommitButNotRecovery() {
         beginTransaction(producer);
         host.simulation.runForMs(TIMEOUT_MS - 1_000);

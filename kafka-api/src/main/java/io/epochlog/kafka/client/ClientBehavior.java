@@ -37,6 +37,17 @@ public enum ClientBehavior {
     IGNORES_REFUSED_DELETION,
     /** Sends one administrative request at a time. After a disconnect it discards the response, and does not reconnect. */
     SENDS_CHANGES_SYNCHRONOUSLY,
+    /**
+     * Repeats some requests only after certain errors, and never an EndTxn. Recognized only together with the version of the
+     * request, since other clients send no name either.
+     */
+    MAY_FAIL_AFTER_DISCONNECT,
+    /** Closes the connection of a request that has timed out, so a retry on the same connection follows a response. */
+    DISCONNECTS_AFTER_TIMEOUT,
+    /** Drops its request after a disconnect from a transaction's coordinator, and then waits indefinitely. It has one in flight, and disconnects after a timeout. */
+    HANGS_AFTER_DISCONNECT,
+    /** Sends TxnOffsetCommit version 2 until it succeeds or the producer fails, and cannot continue after its refusal. */
+    NEVER_ABANDONS_OFFSET_COMMIT,
     /** Sends every open batch while {@code buffer.memory} is exhausted, and obeys {@code throttle_time_ms}. */
     SKIPS_LINGER_WITHOUT_BUFFERS,
     /** Can send a Produce request without batches while it waits for other responses, and takes nothing from its response. */

@@ -4,14 +4,18 @@ import static io.epochlog.kafka.client.ClientBehavior.ABANDONS_BOOTSTRAP_SERVERS
 import static io.epochlog.kafka.client.ClientBehavior.ACCEPTS_CLUSTER_LISTING;
 import static io.epochlog.kafka.client.ClientBehavior.COALESCES_METADATA_REQUESTS;
 import static io.epochlog.kafka.client.ClientBehavior.COMMITS_EPOCH_ZERO_BY_DEFAULT;
+import static io.epochlog.kafka.client.ClientBehavior.DISCONNECTS_AFTER_TIMEOUT;
 import static io.epochlog.kafka.client.ClientBehavior.FOLLOWS_COORDINATOR;
+import static io.epochlog.kafka.client.ClientBehavior.HANGS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.IGNORES_LISTING_ERRORS;
 import static io.epochlog.kafka.client.ClientBehavior.IGNORES_REFUSED_DELETION;
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0;
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
+import static io.epochlog.kafka.client.ClientBehavior.MAY_FAIL_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
+import static io.epochlog.kafka.client.ClientBehavior.NEVER_ABANDONS_OFFSET_COMMIT;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
@@ -33,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** The behaviors of one connection's client: those of each rule that matches it. No other class names a library. Immutable. */
@@ -47,6 +52,7 @@ public final class ClientProfile {
                             .or(client -> client.software().version().contains("rdkafka")),
                     RETRIES_EVERY_BATCH,
                     RETRIES_IN_ORDER,
+                    DISCONNECTS_AFTER_TIMEOUT,
                     LISTS_CONCURRENTLY),
             // These need none of librdkafka's guards. It always sends a name, and any other name can be a binding's.
             new Rule(
@@ -58,6 +64,7 @@ public final class ClientProfile {
             new Rule(
                     matchName("apache-kafka-java"),
                     RETRIES_IN_ORDER,
+                    DISCONNECTS_AFTER_TIMEOUT,
                     SPLITS_OVERSIZED_BATCHES,
                     REPEATS_AFTER_DISCONNECT,
                     RETURNS_TO_LEADER,
@@ -78,8 +85,26 @@ public final class ClientProfile {
             // aiokafka sends no name, sarama only in some versions, and kafka-python 2 only on its first connection.
             new Rule(matchName("|sarama|kafka-python"), SPREADS_CHANGES_OVER_CONNECTIONS),
             new Rule(matchName("").and(matchClientId("sarama|kafka-python.*").negate()), IGNORES_REFUSED_DELETION),
+            new Rule(matchName("|kafka-python").and(matchClientId("sarama").negate()), NEVER_ABANDONS_OFFSET_COMMIT),
+            // KafkaJS.
+            new Rule(
+                    matchName("")
+                            .and(matchClientId("sarama|kafka-python.*|aiokafka-.*|producer-\\d+|.*-StreamThread-.*")
+                                    .negate())
+                            .and(client -> !client.resemblesKafkaPython()),
+                    MAY_FAIL_AFTER_DISCONNECT),
             new Rule(matchName("kafka-python|platformatic-kafka"), KEEPS_TIMESTAMPS),
-            new Rule(matchClientId("kafka-python-producer-\\d+"), PRESUMABLY_KEEPS_TIMESTAMPS, SENDS_EMPTY_PRODUCE),
+            new Rule(
+                    matchClientId("kafka-python-producer-\\d+"),
+                    PRESUMABLY_KEEPS_TIMESTAMPS,
+                    SENDS_EMPTY_PRODUCE,
+                    HANGS_AFTER_DISCONNECT),
+            // A disconnect leaves the admin client and the transactions of kafka-python 2 unusable, whatever their
+            // client ID.
+            new Rule(
+                    matchName("kafka-python").or(Client::resemblesKafkaPython),
+                    SENDS_CHANGES_SYNCHRONOUSLY,
+                    HANGS_AFTER_DISCONNECT),
             // A source connector of Kafka Connect.
             new Rule(matchClientId("connector-producer-.*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),
@@ -96,7 +121,8 @@ public final class ClientProfile {
     /** The fields of ApiVersions. */
     public record Software(String name, String version) {}
 
-    private record Client(Software software, String clientId) {}
+    /** {@code resemblesKafkaPython} is the result of {@link #resemblesKafkaPython}. */
+    private record Client(Software software, String clientId, boolean resemblesKafkaPython) {}
 
     private record Rule(Predicate<Client> condition, List<ClientBehavior> behaviors) {
         Rule(Predicate<Client> condition, ClientBehavior... behaviors) {
@@ -110,12 +136,29 @@ public final class ClientProfile {
     }
 
     public static ClientProfile resolveProfile(Software software, @Nullable String clientId) {
-        Client client = new Client(software, String.valueOf(clientId));
+        return resolveProfile(new Client(software, String.valueOf(clientId), false));
+    }
+
+    private static ClientProfile resolveProfile(Client client) {
         Set<ClientBehavior> behaviors = EnumSet.noneOf(ClientBehavior.class);
         RULES.stream()
                 .filter(rule -> rule.condition().test(client))
                 .forEach(rule -> behaviors.addAll(rule.behaviors()));
-        return new ClientProfile(software, behaviors);
+        return new ClientProfile(client.software(), behaviors);
+    }
+
+    /** Takes the header of a connection's first request. */
+    public ClientProfile withFirstRequest(short apiKey, int correlationId, @Nullable String clientId) {
+        return resolveProfile(
+                new Client(software, String.valueOf(clientId), resemblesKafkaPython(apiKey, correlationId)));
+    }
+
+    /** Of the libraries that can omit ApiVersions, only kafka-python 2 counts the requests of each connection from 1. */
+    private boolean resemblesKafkaPython(short apiKey, int correlationId) {
+        return software.name().isEmpty()
+                && correlationId == 1
+                && ApiKeys.hasId(apiKey)
+                && apiKey != ApiKeys.API_VERSIONS.id;
     }
 
     /** Takes the fields of an ApiVersions request, which are empty below version 3. */

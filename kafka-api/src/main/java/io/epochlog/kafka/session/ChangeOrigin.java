@@ -1,21 +1,36 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.metadata.control.RequestOrigin;
+import io.epochlog.runtime.order.OrderKey;
+import io.epochlog.runtime.order.RequestSender;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A connection's part of each {@link RequestOrigin}. Confined to the state thread. */
+/** A connection's part of each {@link RequestOrigin} and {@link RequestSender}. Confined to the state thread. */
 final class ChangeOrigin {
+    /** R15: beyond this, a refusal closes the connection. */
+    private static final int MAX_AWAITED_RETRIES = 1_000;
+
     private final ClientState session;
+
+    /** The requests that were refused since {@code earliestSendNanos} last advanced, or null without any. */
+    private @Nullable Map<OrderKey, Long> refusalNanosByRetryKey;
+
+    private long earliestSendNanos;
     private long imageIndex;
     private long connectionId;
 
-    ChangeOrigin(ClientState session, long imageIndex) {
+    ChangeOrigin(ClientState session, long imageIndex, long earliestSendNanos) {
         this.session = session;
+        this.earliestSendNanos = earliestSendNanos;
         this.imageIndex = imageIndex;
     }
 
     ChangeOrigin createCopy(ClientState successor) {
-        ChangeOrigin copy = new ChangeOrigin(successor, imageIndex);
+        ChangeOrigin copy = new ChangeOrigin(successor, imageIndex, earliestSendNanos);
         copy.connectionId = connectionId;
+        copy.refusalNanosByRetryKey = refusalNanosByRetryKey;
         return copy;
     }
 
@@ -25,6 +40,32 @@ final class ChangeOrigin {
             connectionId = session.getConnectionId();
         }
         return connectionId;
+    }
+
+    /** Returns a time before which the client has sent none of the requests that arrive from now on. */
+    long getEarliestSendNanos() {
+        return earliestSendNanos;
+    }
+
+    /** Notes a refusal, and returns false if too many are noted already. See {@link OrderedRequest}. */
+    boolean tryAwaitRetry(OrderKey retryKey, long refusalNanos) {
+        if (refusalNanosByRetryKey == null) {
+            refusalNanosByRetryKey = new HashMap<>();
+        }
+        if (refusalNanosByRetryKey.size() >= MAX_AWAITED_RETRIES) {
+            return false;
+        }
+        refusalNanosByRetryKey.put(retryKey, refusalNanos);
+        return true;
+    }
+
+    /** The retry of a refused request was sent after the refusal, and so is every request behind it. */
+    void recordArrival(OrderKey retryKey) {
+        Long refusalNanos = refusalNanosByRetryKey == null ? null : refusalNanosByRetryKey.get(retryKey);
+        if (refusalNanos != null) {
+            earliestSendNanos = Math.max(earliestSendNanos, refusalNanos + 1);
+            refusalNanosByRetryKey = null;
+        }
     }
 
     /** Returns an image index that was committed before the client sent any request on this connection. */

@@ -13,6 +13,7 @@ import io.epochlog.kafka.operator.ClientUsage;
 import io.epochlog.runtime.EventLoop;
 import java.net.InetAddress;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,6 @@ public abstract class ClientState implements ClientSession {
     final ClientConnection connection;
     private final Authentication authentication;
     private final ChangeOrigin changeOrigin;
-    private final long openNanos;
     private final ConsumerState consumerState;
     private final MetadataRequestState metadataRequestState;
     private @Nullable String clientId;
@@ -50,17 +50,17 @@ public abstract class ClientState implements ClientSession {
     ClientState(BrokerContext context, SessionRegistry registry, ClientConnection connection) {
         this.context = context;
         this.registry = registry;
-        openNanos = context.getLoop().getMonotonicNanos();
+        long earliestSendNanos = registry.getAcceptClock().getEarliestConnectNanos();
         this.connection = connection;
         consumerState = new ConsumerState();
         metadataRequestState = new MetadataRequestState();
-        lastAnsweredRequestMs = context.getLoop().getMonotonicMs();
+        lastAnsweredRequestMs = TimeUnit.NANOSECONDS.toMillis(earliestSendNanos);
         authentication = new Authentication(
                 connection,
                 Objects.requireNonNullElseGet(
                         connection.findListener(),
                         () -> ClientListener.createDefault(context.settings().security())));
-        changeOrigin = new ChangeOrigin(this, context.controller().getImageIndexForNewConnection());
+        changeOrigin = new ChangeOrigin(this, context.controller().getImageIndexForNewConnection(), earliestSendNanos);
     }
 
     /** Continues from {@code previous}, which has ended on another shard. */
@@ -70,7 +70,6 @@ public abstract class ClientState implements ClientSession {
         this.connection = connection;
         authentication = previous.authentication.createCopy(connection);
         changeOrigin = previous.changeOrigin.createCopy(this);
-        openNanos = previous.openNanos;
         consumerState = previous.consumerState;
         metadataRequestState = previous.metadataRequestState;
         clientId = previous.clientId;
@@ -125,8 +124,9 @@ public abstract class ClientState implements ClientSession {
         return authentication.getListener();
     }
 
-    public long getOpenNanos() {
-        return openNanos;
+    /** Returns a time before the start of the last answered request, or before the connection was established. */
+    long getLastAnsweredRequestNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(lastAnsweredRequestMs);
     }
 
     public Authentication getAuthentication() {
@@ -210,9 +210,9 @@ public abstract class ClientState implements ClientSession {
         return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
     }
 
-    void setClientId(@Nullable String id) {
-        clientId = id;
-        profile = ClientProfile.resolveProfile(profile.getSoftware(), id);
+    void recordFirstRequest(Exchange exchange) {
+        clientId = exchange.getClientId();
+        profile = profile.withFirstRequest(exchange.getApiKey(), exchange.getCorrelationId(), clientId);
     }
 
     /** Call for each request, in the order of the responses. */

@@ -50,6 +50,8 @@ public final class Exchange implements Runnable, Prefetchable {
     private boolean completed;
     private boolean delayable;
     private boolean pooled;
+    private boolean closesConnection;
+    private boolean responseDropped;
 
     public Exchange(
             Session session, RequestHeaderData header, int sizeBytes, StartMode startMode, Consumer<Exchange> handler) {
@@ -80,6 +82,8 @@ public final class Exchange implements Runnable, Prefetchable {
         frameBytes = sizeBytes;
         completed = false;
         delayable = false;
+        closesConnection = false;
+        responseDropped = false;
     }
 
     /** Hands the request to its session, as the task that {@link ClientSession#decodeRequest} returns. */
@@ -121,6 +125,10 @@ public final class Exchange implements Runnable, Prefetchable {
 
     public Session getSession() {
         return session;
+    }
+
+    short getApiKey() {
+        return apiKey;
     }
 
     public short getVersion() {
@@ -238,6 +246,17 @@ public final class Exchange implements Runnable, Prefetchable {
         return new MessageFrame(correlationId, message.data(), version);
     }
 
+    /** Earlier requests are still answered. No later one is, and none starts from now on. */
+    void closeConnectionAfterCompletion(boolean sendsResponse) {
+        closesConnection = true;
+        responseDropped = !sendsResponse;
+        session.stopStartingRequests();
+    }
+
+    boolean closesConnection() {
+        return closesConnection;
+    }
+
     /** Describes the sender for a log line. */
     public String describeClient() {
         return pooled
@@ -352,7 +371,7 @@ public final class Exchange implements Runnable, Prefetchable {
         completed = true;
         wakeUpTask = null;
         responseGuard = null;
-        response = frame;
+        response = responseDropped ? null : frame;
         if (reservation != null) {
             reservation.releaseBytes();
         }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Counts refused requests, and logs at most one line per kind and interval. Confined to the state thread. */
 public final class RefusalLog {
@@ -35,7 +36,8 @@ public final class RefusalLog {
                 "kafka_unknown_committed_epochs_total",
                 "OffsetFetch responses with a leader epoch above the partition's"),
         EXPIRED_POSITION("kafka_expired_positions_total", "Fetches of a position whose records were deleted"),
-        OUTDATED("kafka_outdated_requests_total", "Administrative changes that were dropped after a delay");
+        OUTDATED("kafka_outdated_requests_total", "Administrative changes that were dropped after a delay"),
+        LATE("kafka_late_request_refusals_total", "Requests that were refused because they could undo a later change");
 
         private final String metricName;
         private final String help;
@@ -82,7 +84,9 @@ public final class RefusalLog {
         long nowMs = loop.getMonotonicMs();
         if (nowMs >= nextLogTimesMs.getOrDefault(kind, 0L)) {
             nextLogTimesMs.put(kind, nowMs + LOG_INTERVAL_MS);
-            LOG.warn("{}", ApiError.truncateMessage(message.get()).replaceAll("\\p{Cc}", "?"));
+            // Every failover causes refusals of requests that only may be late, and their clients repeat them.
+            LOG.atLevel(kind == Kind.LATE ? Level.INFO : Level.WARN)
+                    .log("{}", ApiError.truncateMessage(message.get()).replaceAll("\\p{Cc}", "?"));
         }
     }
 }

@@ -83,8 +83,12 @@ public final class Session extends ClientState {
     private boolean producer;
     private boolean readingPaused;
     private boolean suspended;
+
+    /** Whether an exchange {@link Exchange#closesConnection}. */
+    private boolean closing;
+
+    private boolean lastExchangeAnswered;
     private boolean requestReceived;
-    private boolean inheritsBusyStart;
     private boolean queued;
     private boolean placementPaused;
 
@@ -110,7 +114,7 @@ public final class Session extends ClientState {
         super(context, registry, connection);
         this.decoder = decoder;
         diskReads = new DiskReadQueue(context.budget().diskReads());
-        groupClient = new SessionGroupClient(this, context.getLoop());
+        groupClient = new SessionGroupClient(this);
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
     }
 
@@ -123,12 +127,10 @@ public final class Session extends ClientState {
         super(shard, connection, previous);
         decoder = shard.decoder();
         diskReads = new DiskReadQueue(context.budget().diskReads());
-        groupClient = new SessionGroupClient(this, context.getLoop());
-        groupClient.copyFrom(previous.groupClient);
+        groupClient = new SessionGroupClient(this);
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
         requestReceived = true;
         registered = true;
-        inheritsBusyStart = previous.getPlacement().isHoldingRequests();
         registry.addSession(this);
         if (pause != null) {
             throttle = new SessionThrottle(this, registry.getQuotaMeters());
@@ -167,8 +169,6 @@ public final class Session extends ClientState {
         }
         if (oldestExchange != null) {
             oldestExchange.endLongPoll();
-        } else if (!isHoldingRequests()) {
-            groupClient.recordBusyStart();
         }
         if (throttle != null) {
             throttle.recordHeldRequest();
@@ -317,8 +317,14 @@ public final class Session extends ClientState {
         startWaitingExchanges();
     }
 
+    /** The connection ends with the first exchange that {@link Exchange#closesConnection}. */
+    void stopStartingRequests() {
+        closing = true;
+    }
+
     public boolean canStart(StartMode startMode) {
         return !suspended
+                && !closing
                 && unsentBytes + unsentSharedBytes < MAX_UNSENT_BYTES
                 && (startMode == StartMode.PIPELINED || startedCount == 0);
     }
@@ -359,13 +365,9 @@ public final class Session extends ClientState {
         }
         if (!registered) {
             registered = true;
-            setClientId(exchange.getClientId());
+            recordFirstRequest(exchange);
             registry.addSession(this);
         }
-        if (oldestExchange == null && !inheritsBusyStart) {
-            groupClient.recordBusyStart();
-        }
-        inheritsBusyStart = false;
         if (context.shards().isSharded()) {
             getPlacement().recordRequest(exchange);
         }
@@ -441,6 +443,9 @@ public final class Session extends ClientState {
         }
         queued = false;
         long sentBytes = sendCompletedResponses();
+        if (lastExchangeAnswered) {
+            closeConnection();
+        }
         previousResponseBytes = sentBytes;
         responseMs = context.getLoop().getEventMs();
         startWaitingExchanges();
@@ -581,7 +586,7 @@ public final class Session extends ClientState {
         if (throttle == null && !registry.getQuotaMeters().getDefinitions().isEmpty()) {
             throttle = new SessionThrottle(this, registry.getQuotaMeters());
         }
-        while (oldestExchange != null && oldestExchange.isCompleted()) {
+        while (oldestExchange != null && oldestExchange.isCompleted() && !lastExchangeAnswered) {
             Exchange exchange = oldestExchange;
             oldestExchange = exchange.takeNext();
             if (oldestExchange == null) {
@@ -601,6 +606,7 @@ public final class Session extends ClientState {
                 sentBytes += response.getMaxSizeBytes();
                 connection.send(response);
             }
+            lastExchangeAnswered = exchange.closesConnection();
             registry.recycleExchange(exchange);
         }
         addResponseBytes(sentBytes);

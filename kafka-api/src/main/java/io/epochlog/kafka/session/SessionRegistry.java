@@ -28,6 +28,7 @@ public final class SessionRegistry {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Set<Session> producers = new LinkedHashSet<>();
 
+    private final AcceptClock acceptClock;
     private final ResponseQueue responseQueue;
     private final VersionProbeFilter probeFilter;
     private final FloodControl floodControl;
@@ -52,6 +53,7 @@ public final class SessionRegistry {
         requests = context.budget().requests();
         budget = context.budget();
         NodeRuntime runtime = context.runtime();
+        acceptClock = new AcceptClock(runtime.loop());
         responseQueue = new ResponseQueue(runtime.loop(), runtime.batchingDelay());
         probeFilter = new VersionProbeFilter(runtime.loop());
         Metrics metrics = runtime.metrics();
@@ -73,6 +75,7 @@ public final class SessionRegistry {
                 "kafka_unavailable_closes_total", "Client connections closed while the broker could not serve");
 
         runtime.loop().repeatEveryMs(AVAILABILITY_CHECK_INTERVAL_MS, () -> {
+            acceptClock.recordTick();
             closeSessionsIfUnavailable();
             closeStalledReaders();
             probeFilter.recordProgress();
@@ -82,6 +85,10 @@ public final class SessionRegistry {
     /** R2 and R10: a broker that is unregistered or isolated answers nothing, so that clients turn to another. One that only may be deposed still answers the operator. */
     boolean isAcceptingRequests(@Nullable String clientId) {
         return !isolated && replicas.isServing() && (!redirecting || OperatorProtocol.isOperatorClientId(clientId));
+    }
+
+    AcceptClock getAcceptClock() {
+        return acceptClock;
     }
 
     VersionProbeFilter getProbeFilter() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.storage.producer.TimestampEvidence;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,7 @@ final class ClientProfileTest {
                 .containsExactly(
                         ClientBehavior.RETRIES_EVERY_BATCH,
                         ClientBehavior.RETRIES_IN_ORDER,
+                        ClientBehavior.DISCONNECTS_AFTER_TIMEOUT,
                         ClientBehavior.LISTS_CONCURRENTLY);
     }
 
@@ -50,6 +52,17 @@ final class ClientProfileTest {
         assertThat(listBehaviors("", ""))
                 .contains(ClientBehavior.FOLLOWS_COORDINATOR, ClientBehavior.TOLERATES_OMITTED_BROKERS)
                 .doesNotContain(ClientBehavior.RETRIES_EVERY_BATCH, ClientBehavior.MERGES_LISTINGS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE_GROUPS, 1, true", "SASL_HANDSHAKE, 1, true", "DELETE_GROUPS, 0, false", "API_VERSIONS, 1, false"
+    })
+    void tellsKafkaPythonFromKafkaJsByItsFirstRequest(ApiKeys apiKey, int correlationId, boolean isKafkaPython) {
+        ClientProfile profile = ClientProfile.UNKNOWN.withFirstRequest(apiKey.id, correlationId, "billing");
+
+        assertThat(profile.hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT)).isEqualTo(isKafkaPython);
+        assertThat(profile.hasBehavior(ClientBehavior.MAY_FAIL_AFTER_DISCONNECT))
+                .isEqualTo(!isKafkaPython);
     }
 
     private static List<ClientBehavior> listBehaviors(String softwareName, String softwareVersion) {

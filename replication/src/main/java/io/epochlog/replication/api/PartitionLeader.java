@@ -2,6 +2,7 @@ package io.epochlog.replication.api;
 
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.order.RequestOrder;
 import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -23,6 +24,11 @@ public interface PartitionLeader extends ReadableReplica {
     default long getLogStartOffset() {
         long localStartOffset = getLog().getLogStartOffset();
         return getRemoteLog() == null ? localStartOffset : Math.min(localStartOffset, getDeletedOffset());
+    }
+
+    /** Returns the leadership's start for a {@link RequestOrder}. A call after that start errs on the safe side. */
+    default long computeTakeoverNanos(long nowNanos) {
+        return getLog().getLogEndOffset() == 0 ? RequestOrder.NO_PREDECESSOR : nowNanos;
     }
 
     /** Returns whether the leadership is over for good. */

@@ -16,7 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Commits increasing offsets for one group, and reads them back through a separate client whose coordinator can be
- * stale. A read returns the last acknowledged commit or one whose outcome is unknown (H25).
+ * stale. A read returns the last acknowledged commit or a later one whose outcome is unknown (H25), also if an earlier one arrives late.
  */
 public final class CommitterActor extends ClientActor {
     private final String groupId;
@@ -67,10 +67,11 @@ public final class CommitterActor extends ClientActor {
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
                                 .setCommittedOffset(offset)
                                 .setCommittedLeaderEpoch((int) offset)))));
+        client.sendDelayedCopyAtRandom(writer.brokerId, request, 8);
         client.<OffsetCommitResponseData>sendRequest(writer.brokerId, request, 8, response -> {
             if (response != null
                     && response.topics().getFirst().partitions().getFirst().errorCode() == 0) {
-                uncertainOffsets.remove(offset);
+                uncertainOffsets.clear();
                 acknowledgedOffset = offset;
                 lastProgressMs = simulation.getNowMs();
             } else {
@@ -108,8 +109,7 @@ public final class CommitterActor extends ClientActor {
     private void checkOffset(OffsetFetchResponseData.OffsetFetchResponsePartition partition, long acknowledgedBefore) {
         lastReadOffset = partition.committedOffset();
         boolean current = lastReadOffset >= acknowledgedBefore && lastReadOffset <= lastSentOffset;
-        if (!(current || uncertainOffsets.contains(lastReadOffset))
-                || partition.committedLeaderEpoch() != lastReadOffset) {
+        if (!current || partition.committedLeaderEpoch() != lastReadOffset) {
             throw new PromiseViolation(
                     "P1",
                     null,

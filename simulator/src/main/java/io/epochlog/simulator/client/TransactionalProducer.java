@@ -266,7 +266,7 @@ final class TransactionalProducer {
             owner.recordCommitRequest();
         }
         this.<EndTxnResponseData>sendRequest(
-                transactionCoordinator, requests.createEnd(committed), actor.protocolVersion == 1 ? 1 : 5, response -> {
+                transactionCoordinator, requests.createEnd(committed), actor.protocolVersion == 1 ? 2 : 5, response -> {
                     owner.recordOutcome(committed, "EndTxn with committed=" + committed + " was acknowledged");
                     if (committed) {
                         actor.recordProgress();

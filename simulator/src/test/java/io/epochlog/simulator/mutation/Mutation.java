@@ -235,13 +235,16 @@ enum Mutation {
     FETCH_PASSES_STABLE_OFFSET(
             "transaction",
             Patch.renameCall("kafka.fetch.FetchCursor#getEndOffset -> getStableOffset", "getHighWatermark")),
+    LATE_COMMIT_IS_ACCEPTED(
+            "was acknowledged",
+            Patch.overrideResult("groups.partition.CoordinatorOrder#checkOffsets -> mayBeLate", false)),
     DELAYED_END_IS_ACCEPTED(
             "transaction",
-            Patch.overrideResult(
-                    "groups.transaction.TransactionCoordinator#isConnectionOutdated -> isOutdated", false)),
+            Patch.overrideResult("groups.partition.CoordinatorOrder#checkAndRecordEnd -> mayBeLate", false)),
     DELAYED_OFFSET_COMMIT_IS_ACCEPTED(
             "stable offset",
-            Patch.overrideResult("groups.transaction.PendingOffsets#isConnectionOutdated -> isOutdated", false)),
+            Patch.overrideResult("groups.partition.CoordinatorOrder#checkPendingCommits -> mayBeLate", false),
+            Patch.overrideResult("groups.partition.CoordinatorOrder#checkPendingCommits -> mayPrecedeChange", false)),
     PENDING_OFFSET_COUNTS_AS_STABLE(
             "stable offset", Patch.overrideResult("groups.transaction.PendingOffsets#isPending -> anyMatch", false)),
     ABORTED_OFFSET_TAKES_EFFECT(

@@ -375,37 +375,21 @@ final class DelayedAdminRequestTest {
         assertThat(scenario.getState().minLogStartOffset()).isEqualTo(0);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void delayedGroupDeletionKeepsLaterCommit() {
-        assertThat(deleteGroupOverOlderConnection("librdkafka", 3_000)).isEqualTo("offset=0");
-    }
-
-    @Test
-    void groupDeletionOfJavaClientOrBeforeDisconnectKeepsLaterCommit() {
-        assertThat(deleteGroupOverOlderConnection("apache-kafka-java", 60_000)).isEqualTo("offset=0");
-        assertThat(deleteGroupOverOlderConnection("kafka-python", 1_500)).isEqualTo("offset=0");
-    }
-
-    @Test
-    void groupDeletionOfClientThatStaysConnectedIsExecuted() {
-        assertThat(deleteGroupOverOlderConnection("librdkafka", 60_000)).isEqualTo("offset=-1");
-    }
-
-    @Test
-    void queuedGroupDeletionKeepsCommitThatFollowedItsArrival() {
+    @ParameterizedTest
+    @CsvSource({"librdkafka", "apache-kafka-java", "sarama"})
+    void delayedGroupDeletionsKeepLaterCommit(String softwareName) {
         int coordinatorId = waitForCoordinatorId();
-        ClientSession session = scenario.getBroker(coordinatorId).node().openSession(new RecordingConnection());
+        KafkaTestClient delayedClient = scenario.connectClient(coordinatorId);
+        delayedClient.sendSoftwareName(softwareName);
         KafkaTestClient client = scenario.connectClient(coordinatorId);
         assertThat(client.commitGroupOffset(0)).isEqualTo("committed");
-        for (int index = 0; index < 2; index++) {
-            enqueueAsKafkaPython(session, new DeleteGroupsRequestData().setGroupsNames(List.of("billing")));
-        }
-        scenario.runForMs(1_000);
 
-        assertThat(client.commitGroupOffset(0)).isEqualTo("committed");
+        for (int index = 0; index < 2; index++) {
+            delayedClient.sendRequest(new DeleteGroupsRequestData().setGroupsNames(List.of("billing")), 2);
+        }
         scenario.runForMs(6_000);
 
+        assertThat(delayedClient.isClosed()).isTrue();
         assertThat(client.fetchGroupOffset()).isEqualTo("offset=0");
     }
 
@@ -417,25 +401,6 @@ final class DelayedAdminRequestTest {
                 .limit(10)
                 .max()
                 .orElseThrow();
-    }
-
-    /** Returns the group's offset afterwards. */
-    private String deleteGroupOverOlderConnection(String softwareName, long disconnectDelayMs) {
-        int coordinatorId = waitForCoordinatorId();
-        RecordingConnection connection = new RecordingConnection();
-        Session delayedSession =
-                (Session) scenario.getBroker(coordinatorId).node().openSession(connection);
-        delayedSession.setClientSoftware(softwareName, "1");
-        KafkaTestClient client = scenario.connectClient(coordinatorId);
-        Invariants.checkState(client.commitGroupOffset(0).equals("committed"), "the commit failed");
-
-        scenario.getBroker(coordinatorId).runtime().loop().scheduleMs(disconnectDelayMs, delayedSession::handleClose);
-        sendAsKafkaPython(delayedSession, new DeleteGroupsRequestData().setGroupsNames(List.of("billing")));
-        scenario.runForMs(4_000);
-
-        Invariants.checkState(
-                connection.closed == softwareName.equals("apache-kafka-java"), "only a Java client must reconnect");
-        return client.fetchGroupOffset();
     }
 
     /** Returns whether the recreated topic was deleted. */

@@ -102,7 +102,7 @@ final class ScriptedScenario extends Scenario {
                 channel,
                 replicas,
                 store,
-                (_, _, _, _, _) -> {
+                (_, _, _, _, _, _) -> {
                     throw new AssertionError("a scripted scenario has no group coordinator");
                 },
                 (_, _) -> {

@@ -1,0 +1,52 @@
+package io.epochlog.kafka.session;
+
+import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.ClientProfile;
+import io.epochlog.runtime.order.RequestOrder;
+import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * How a request that the {@link RequestOrder} has refused is answered, so that a client that still waits repeats it.
+ * docs/internals/client-connections.md has each library's reaction.
+ *
+ * @param error the error in the response, if one is sent
+ */
+record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConnection) {
+    private static final Errors DEFAULT_ERROR = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+
+    static final LateRequestAnswer ERROR_ONLY = new LateRequestAnswer(DEFAULT_ERROR, true, false);
+
+    /** The highest versions of KafkaJS, for the requests that it does not repeat after a disconnect. */
+    private static final Map<ApiKeys, Integer> KAFKAJS_VERSIONS = Map.of(
+            ApiKeys.INIT_PRODUCER_ID, 1, ApiKeys.JOIN_GROUP, 5, ApiKeys.TXN_OFFSET_COMMIT, 1, ApiKeys.END_TXN, 1);
+
+    /** The errors after which KafkaJS repeats a request. */
+    private static final Map<ApiKeys, Errors> KAFKAJS_ERRORS = Map.of(
+            ApiKeys.INIT_PRODUCER_ID, DEFAULT_ERROR,
+            ApiKeys.JOIN_GROUP, Errors.NOT_COORDINATOR,
+            ApiKeys.TXN_OFFSET_COMMIT, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+    static LateRequestAnswer selectAnswer(ApiKeys apiKey, short version, ClientProfile profile) {
+        if (isAdministrative(apiKey)) {
+            return new LateRequestAnswer(DEFAULT_ERROR, true, !isSynchronous(apiKey, profile));
+        }
+        Errors error = failsAfterDisconnect(apiKey, version, profile) ? KAFKAJS_ERRORS.get(apiKey) : null;
+        return new LateRequestAnswer(error == null ? DEFAULT_ERROR : error, error != null, true);
+    }
+
+    /** Returns whether the client sends such a request only after the response to the connection's previous one. */
+    static boolean isSynchronous(ApiKeys apiKey, ClientProfile profile) {
+        return isAdministrative(apiKey) && profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY);
+    }
+
+    static boolean failsAfterDisconnect(ApiKeys apiKey, short version, ClientProfile profile) {
+        return profile.hasBehavior(ClientBehavior.MAY_FAIL_AFTER_DISCONNECT)
+                && KAFKAJS_VERSIONS.getOrDefault(apiKey, -1) == version;
+    }
+
+    private static boolean isAdministrative(ApiKeys apiKey) {
+        return apiKey == ApiKeys.DELETE_GROUPS || apiKey == ApiKeys.OFFSET_DELETE;
+    }
+}
