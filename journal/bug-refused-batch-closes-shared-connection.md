@@ -8,7 +8,7 @@
 
 **Fix.** The follower gives that partition a new handle, and asks again after 0.1 to 5 s. The end of the old handle travels in the same message as the next acknowledgement, and the leader applies it first.
 
-**Test.** `RefusedBatchTest`, which also shows that the refused batch is not committed; `SessionFuzzTest`.
+**Test.** `RefusedBatchTest`, which also shows that the refused batch is not committed; `RefusalMutationTest`; `SessionFuzzTest`.
 
 **Cost.** None.
 

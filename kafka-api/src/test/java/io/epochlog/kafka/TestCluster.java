@@ -39,6 +39,9 @@ public final class TestCluster {
 
     public final List<ApiMessage> groupRequests = new ArrayList<>();
 
+    /** Runs inside the handler of each group request. */
+    public Runnable groupRequestListener = () -> {};
+
     private final Map<Integer, Broker> brokers = new TreeMap<>();
 
     public record Broker(
@@ -159,6 +162,7 @@ public final class TestCluster {
                 (_, request, _, _, _, callback) -> {
                     groupRequests.add(request);
                     groupCallbacks.add(callback);
+                    groupRequestListener.run();
                 },
                 (request, client) -> {
                     groupRequests.add(request);

@@ -150,7 +150,11 @@ public final class ChangeForwarder {
         if (conflicting && session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)) {
             session.closeConnection();
         }
-        change.callback().accept(reply);
+        try {
+            change.callback().accept(reply);
+        } catch (RuntimeException e) {
+            context.failConnection(session, e);
+        }
         if (exchange.isCompleted()) {
             finishRequest();
         }

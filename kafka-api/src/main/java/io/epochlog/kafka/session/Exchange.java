@@ -268,7 +268,11 @@ public final class Exchange implements Runnable, Prefetchable {
         Consumer<Exchange> startedHandler = Objects.requireNonNull(handler);
         handler = null;
         recordStart();
-        startedHandler.accept(this);
+        try {
+            startedHandler.accept(this);
+        } catch (RuntimeException e) {
+            session.getContext().failConnection(session, e);
+        }
     }
 
     void recordStart() {

@@ -7,6 +7,7 @@ import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.TestClient;
 import io.epochlog.kafka.TestCluster;
 import io.epochlog.metadata.Topic;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.junit.jupiter.api.Test;
 
 /** Which unexpected exceptions end a connection, and which end the process. */
@@ -19,6 +20,16 @@ final class FailureIsolationTest {
     void exceptionInAResponseClosesOnlyItsConnection() {
         cluster.simulation.getNode(1).expectContainedFailures();
         sendFetchThatRuns(FailureIsolationTest::throwException);
+
+        assertOnlyConnectionFailed();
+    }
+
+    @Test
+    void exceptionInAHandlerClosesOnlyItsConnection() {
+        cluster.simulation.getNode(1).expectContainedFailures();
+        cluster.groupRequestListener = FailureIsolationTest::throwException;
+        client.sendRequest(new HeartbeatRequestData().setGroupId("billing"));
+        cluster.simulation.runForMs(1_000);
 
         assertOnlyConnectionFailed();
     }
