@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import java.util.concurrent.TimeUnit;
 /**
  * R16: each recovery of the metadata from the brokers begins a generation. It forms the high bits of every counter, so
  * the new values exceed those that the lost controllers issued, including ones that no surviving node has seen.
@@ -18,6 +19,16 @@ public final class Generations {
     /** Also applies to Raft terms. */
     public static int getFirstEpoch(int generation) {
         return generation << EPOCH_BITS;
+    }
+
+    /**
+     * Returns the lowest epoch above {@code lowerEpoch} whose low bits are the seconds of {@code wallClockMs}. Two histories that began with
+     * one backup can repeat a generation, so only the clock distinguishes their epochs. Half of the generation remains for elections.
+     */
+    public static long selectEpochAbove(int lowerEpoch, long wallClockMs) {
+        long epoch = getFirstEpoch(extractFromEpoch(lowerEpoch))
+                + Math.floorMod(TimeUnit.MILLISECONDS.toSeconds(wallClockMs), 1L << (EPOCH_BITS - 1));
+        return epoch > lowerEpoch ? epoch : epoch + (1L << EPOCH_BITS);
     }
 
     /** Also applies to barriers. */

@@ -232,7 +232,7 @@ public final class ClusterRecovery {
                     generation,
                     Generations.getFirstIndex(generation),
                     RecoverySnapshot.encodeSnapshot(
-                            image, generation, options.lostBrokerIds(), getHighestRecoveryBarrier()));
+                            image, RecoverySnapshot.Counters.selectFor(generation, runtime.loop().getWallClockMs(), runtime.random().nextInt()), options.lostBrokerIds(), getHighestRecoveryBarrier()));
         } catch (IOException e) {
             throw describeDiskFailure(e);
         }

@@ -30,37 +30,49 @@ public final class RecoverySnapshot {
 
     private final List<ControllerRecord> records = new ArrayList<>();
     private final int generation;
+    private final int firstEpoch;
     private final List<Integer> brokerIds;
     private final Set<Integer> lostBrokerIds;
     private final long sourceBarrier;
 
-    private RecoverySnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds, long recoveryBarrier) {
+    /** The first values of the counters in {@code generation}. They differ between two recoveries from the same disks. */
+    public record Counters(int generation, int firstEpoch, long firstProducerId) {
+        public static Counters selectFor(int generation, long wallClockMs, int randomValue) {
+            return new Counters(
+                    generation,
+                    Math.toIntExact(Generations.selectEpochAbove(Generations.getFirstEpoch(generation) - 1, wallClockMs)),
+                    Generations.getFirstProducerId(generation) + Integer.toUnsignedLong(randomValue));
+        }
+    }
+
+    private RecoverySnapshot(MetadataImage image, Counters counters, Set<Integer> lostBrokerIds, long recoveryBarrier) {
         MetadataHistory history = image.getHistory();
         sourceBarrier = Math.max(
                 recoveryBarrier, history.isGenerationStable() ? history.lastBarrier() : history.stableBarrier());
         brokerIds = image.getBrokers().stream()
                 .map(broker -> broker.identity().brokerId())
                 .toList();
-        this.generation = generation;
+        generation = counters.generation();
+        firstEpoch = counters.firstEpoch();
         this.lostBrokerIds = lostBrokerIds;
     }
 
     /** Returns a snapshot of the metadata log, for an image that no other copy exceeds. */
     public static ByteBuffer encodeSnapshot(MetadataImage image, int generation, Set<Integer> lostBrokerIds) {
-        return encodeSnapshot(image, generation, lostBrokerIds, 0);
+        return encodeSnapshot(image, Counters.selectFor(generation, 0, 0), lostBrokerIds, 0);
     }
 
     /** Returns a snapshot of the metadata log. {@code recoveryBarrier} is the highest of the brokers that took part. */
     public static ByteBuffer encodeSnapshot(
-            MetadataImage image, int generation, Set<Integer> lostBrokerIds, long recoveryBarrier) {
-        RecoverySnapshot snapshot = new RecoverySnapshot(image, generation, lostBrokerIds, recoveryBarrier);
+            MetadataImage image, Counters counters, Set<Integer> lostBrokerIds, long recoveryBarrier) {
+        RecoverySnapshot snapshot = new RecoverySnapshot(image, counters, lostBrokerIds, recoveryBarrier);
         image.toRecords().forEach(snapshot::convertRecord);
         if (!image.getHistory().acceptanceNumbers().isEmpty()) {
             snapshot.changeImage(new MetadataRecord.AddEarlierGeneration(image.getGenerationHistory()));
         }
-        snapshot.records.add(new ControllerRecord.SetNextProducerId(Generations.getFirstProducerId(generation)));
-        snapshot.records.add(new ControllerRecord.SetFirstEpoch(Generations.getFirstEpoch(generation)));
-        return new LogEntry(Generations.getFirstIndex(generation), snapshot.records)
+        snapshot.records.add(new ControllerRecord.SetNextProducerId(counters.firstProducerId()));
+        snapshot.records.add(new ControllerRecord.SetFirstEpoch(counters.firstEpoch()));
+        return new LogEntry(Generations.getFirstIndex(counters.generation()), snapshot.records)
                 .encodeEntry(image.getFeatureVersion());
     }
 
@@ -110,7 +122,7 @@ public final class RecoverySnapshot {
                 partitionId,
                 PartitionTransitions.beginEpoch(
                         expanded,
-                        Generations.getFirstEpoch(generation),
+                        firstEpoch,
                         null,
                         partition.isr().stream().map(this::convertMember).toList(),
                         ElectionKind.FENCE,

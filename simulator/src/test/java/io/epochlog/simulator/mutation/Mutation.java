@@ -159,7 +159,7 @@ enum Mutation {
     R16_REPLY_BEFORE_BROKERS_PERSIST(
             Patch.overrideResult("controller.recovery.BarrierTracker#executeRequest -> needsBarrier", false)),
     R16_PRODUCER_IDS_WITHOUT_GENERATION(Patch.replaceCall(
-            "controller.recovery.RecoverySnapshot#encodeSnapshot -> getFirstProducerId",
+            "controller.recovery.RecoverySnapshot#encodeSnapshot -> firstProducerId",
             (code, _) -> code.pop().lconst_0())),
     R14_DAMAGE_CUTS_LOG(
             Patch.overrideResult("storage.checkpoint.StoreJournal#reportDamage -> isRangeRepairEnabled", false),
