@@ -46,7 +46,7 @@ class StateLimitsTest {
         for (int epoch = 0; epoch < 40; epoch++) {
             cluster.getBroker(cluster.getLeaderId(partitionId))
                     .client
-                    .sendProposals(List.of(new PartitionProposal.IncrementEpoch(partitionId, epoch)));
+                    .sendProposals(List.of(new PartitionProposal.IncrementEpoch(partitionId, epoch, 0)));
             cluster.runForMs(100);
         }
         TestCluster.CONTROLLER_IDS.forEach(id -> cluster.simulation.getNode(id).losePower());

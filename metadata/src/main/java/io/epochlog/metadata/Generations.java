@@ -1,6 +1,7 @@
 package io.epochlog.metadata;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * R16: each recovery of the metadata from the brokers begins a generation. It forms the high bits of every counter, so
  * the new values exceed those that the lost controllers issued, including ones that no surviving node has seen.

@@ -1,5 +1,7 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.codec.Since;
+
 /**
  * The offsets that a forced election or a deleted topic of the same name leaves unused, so that no offset ever names two records.
  * Many clients send no epoch, and would miss new records below their position.
@@ -10,10 +12,20 @@ package io.epochlog.metadata;
  * @param endOffset the minimum offset of a record of {@code epoch} or a later epoch
  * @param deletedOffset an operator had deleted the records below this offset before the election, so they are not restored
  *     from quarantine
+ * @param uploadsIgnored S19: the operator has preferred the elected log to the uploaded records that it lacks
  */
-public record OffsetGap(int epoch, long startOffset, long endOffset, long deletedOffset) {
+public record OffsetGap(
+        int epoch,
+        long startOffset,
+        long endOffset,
+        long deletedOffset,
+        @Since(5) boolean uploadsIgnored) {
     /** More records than any epoch holds. */
     public static final long OFFSET_INCREMENT = 1_000_000_000_000L;
+
+    public OffsetGap(int epoch, long startOffset, long endOffset, long deletedOffset) {
+        this(epoch, startOffset, endOffset, deletedOffset, false);
+    }
 
     /** Returns the gap with which a partition begins if deleted topics of its name used the offsets below {@code firstOffset}. */
     public static OffsetGap createInitialGap(int firstEpoch, long firstOffset) {
@@ -26,6 +38,18 @@ public record OffsetGap(int epoch, long startOffset, long endOffset, long delete
     }
 
     public OffsetGap withStartOffset(long newStartOffset) {
-        return new OffsetGap(epoch, newStartOffset, endOffset, deletedOffset);
+        return new OffsetGap(epoch, newStartOffset, endOffset, deletedOffset, uploadsIgnored);
+    }
+
+    public OffsetGap withEpoch(int newEpoch) {
+        return new OffsetGap(newEpoch, startOffset, endOffset, deletedOffset, uploadsIgnored);
+    }
+
+    public OffsetGap withDeletedOffset(long newDeletedOffset) {
+        return new OffsetGap(epoch, startOffset, endOffset, newDeletedOffset, uploadsIgnored);
+    }
+
+    public OffsetGap markUploadsIgnored() {
+        return new OffsetGap(epoch, startOffset, endOffset, deletedOffset, true);
     }
 }

@@ -30,6 +30,10 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return getFirstOffset() > 0 && epoch < gaps.getFirst().epoch();
     }
 
+    public boolean containsOffset(long offset) {
+        return skipForward(offset) > offset;
+    }
+
     /** Returns the first offset from {@code offset} on that is in no gap. */
     public long skipForward(long offset) {
         long result = offset;

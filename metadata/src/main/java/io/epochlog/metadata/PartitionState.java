@@ -168,6 +168,22 @@ public record PartitionState(
         return isr.stream().allMatch(BrokerIncarnation::mayBeOutdated);
     }
 
+    /** Returns whether no epoch has started since the election of {@code electionEpoch}, which is -1 for none. */
+    public boolean isElectionPending(int electionEpoch) {
+        return electionEpoch > (lastStart == null ? -1 : lastStart.epoch());
+    }
+
+    public boolean isForcedElectionPending() {
+        return isElectionPending(lastForcedEpoch);
+    }
+
+    /** S19: returns whether the pending forced election prefers the leader's log to the bucket. */
+    public boolean areUploadsIgnored() {
+        return isForcedElectionPending()
+                && !offsetGaps.isEmpty()
+                && offsetGaps.getLast().uploadsIgnored();
+    }
+
     public boolean isEpochStarted() {
         return lastStart != null && lastStart.epoch() == epoch;
     }

@@ -14,7 +14,11 @@ public final class PartitionView {
     private static final int HAS_LEADER = 1;
     private static final int HAS_SHARDS = 2;
     private static final int HAS_START = 4;
-    private static final int ALL_FLAGS = HAS_LEADER | HAS_SHARDS | HAS_START;
+    /** From feature version 5 on. */
+    private static final int HAS_GAP_FLAGS = 8;
+
+    private static final int ALL_FLAGS = HAS_LEADER | HAS_SHARDS | HAS_START | HAS_GAP_FLAGS;
+    private static final int GAP_IGNORES_UPLOADS = 1;
     private static final int MEMBER_LENGTH = 3;
     private static final int START_LENGTH = 3;
     private static final int GAP_LENGTH = 4;
@@ -38,15 +42,19 @@ public final class PartitionView {
     private int leaderIndex;
     private int startIndex;
     private int shardsIndex;
+    private int gapFlagsIndex;
 
     static byte[] encodeState(PartitionState state) {
         BrokerIncarnation leader = state.leader();
         LineageEntry start = state.lastStart();
         boolean hasShards =
                 !state.shardIndexes().isEmpty() || !state.targetShardIndexes().isEmpty();
+        boolean hasGapFlags =
+                !state.offsetGaps().isEmpty() && state.offsetGaps().stream().anyMatch(gap -> encodeGapFlags(gap) != 0);
         VarintList target = new VarintList()
                 .addValue((leader != null ? HAS_LEADER : 0)
                         | (hasShards ? HAS_SHARDS : 0)
+                        | (hasGapFlags ? HAS_GAP_FLAGS : 0)
                         | (start != null ? HAS_START : 0))
                 .addValue(state.epoch())
                 .addValue(state.version())
@@ -81,7 +89,14 @@ public final class PartitionView {
             addIntegers(target, state.shardIndexes());
             addIntegers(target, state.targetShardIndexes());
         }
+        if (hasGapFlags) {
+            state.offsetGaps().forEach(gap -> target.addValue(encodeGapFlags(gap)));
+        }
         return target.encodeBytes();
+    }
+
+    private static int encodeGapFlags(OffsetGap gap) {
+        return gap.uploadsIgnored() ? GAP_IGNORES_UPLOADS : 0;
     }
 
     /** Shows partition {@code index} of {@code topic}, which may be null. Returns false if there is none. */
@@ -109,7 +124,8 @@ public final class PartitionView {
         leaderIndex = skipList(hiddenRangesIndex, HIDDEN_RANGE_LENGTH);
         startIndex = leaderIndex + (hasFlag(HAS_LEADER) ? MEMBER_LENGTH : 0);
         shardsIndex = startIndex + (hasFlag(HAS_START) ? START_LENGTH : 0);
-        int endIndex = hasFlag(HAS_SHARDS) ? skipList(skipList(shardsIndex, 1), 1) : shardsIndex;
+        gapFlagsIndex = hasFlag(HAS_SHARDS) ? skipList(skipList(shardsIndex, 1), 1) : shardsIndex;
+        int endIndex = gapFlagsIndex + (hasFlag(HAS_GAP_FLAGS) ? values.getInt(gapsIndex) : 0);
         if (endIndex != values.getSize() || (values.getLong(FLAGS) & ~ALL_FLAGS) != 0) {
             throw new MalformedDataException("a partition has flags=" + values.getLong(FLAGS) + " and valueCount="
                     + values.getSize() + ", expected " + endIndex);
@@ -218,11 +234,13 @@ public final class PartitionView {
         OffsetGap[] gaps = new OffsetGap[values.getInt(gapsIndex)];
         for (int index = 0; index < gaps.length; index++) {
             int first = gapsIndex + 1 + index * GAP_LENGTH;
+            int flags = hasFlag(HAS_GAP_FLAGS) ? values.getInt(gapFlagsIndex + index) : 0;
             gaps[index] = new OffsetGap(
                     values.getInt(first),
                     values.getLong(first + 1),
                     values.getLong(first + 2),
-                    values.getLong(first + 3));
+                    values.getLong(first + 3),
+                    (flags & GAP_IGNORES_UPLOADS) != 0);
         }
         return List.of(gaps);
     }

@@ -1,5 +1,6 @@
 package io.epochlog.metadata;
 
+import io.epochlog.runtime.codec.Since;
 import java.util.Map;
 
 /**
@@ -10,6 +11,8 @@ import java.util.Map;
  * @param nonce distinguishes the keys of leaders whose epochs a rollback of the metadata has made equal
  * @param lastEpoch the leader epoch of the last batch
  * @param abortMarkerOffsets by producer ID, the aborted transactions that have uploaded records and a marker from {@code endOffset} on
+ * @param rootEndOffset S19: 0, or the end of the root if the pointer is <i>limited</i> to a prefix of it. A limited pointer only serves dropped
+ *     records: it is never durable, and lacks {@code abortMarkerOffsets} and a state
  */
 public record RemotePointer(
         long attemptId,
@@ -20,9 +23,39 @@ public record RemotePointer(
         long endOffset,
         int lastEpoch,
         long maxTimestampMs,
-        Map<Long, Long> abortMarkerOffsets) {
+        Map<Long, Long> abortMarkerOffsets,
+        @Since(5) long rootEndOffset) {
     /** The pointer of a partition that has uploaded nothing. It names no root. */
-    public static final RemotePointer NONE = new RemotePointer(0, 0, 0, 0, 0, 0, -1, Long.MIN_VALUE, Map.of());
+    public static final RemotePointer NONE = new RemotePointer(0, 0, 0, 0, 0, 0, -1, Long.MIN_VALUE, Map.of(), 0);
+
+    /** Returns the leader epoch in an {@code attemptId}. */
+    public static int extractEpoch(long attemptId) {
+        return (int) (attemptId >> Integer.SIZE);
+    }
+
+    public boolean isLimited() {
+        return rootEndOffset > 0;
+    }
+
+    /** Returns the offset in the names of the root and its commit marker. */
+    public long getRootEndOffset() {
+        return isLimited() ? rootEndOffset : endOffset;
+    }
+
+    /** Returns a limited pointer. If {@code newEndOffset} is below the start, the result is empty and starts there. */
+    public RemotePointer limitTo(long newEndOffset, int newLastEpoch) {
+        return new RemotePointer(
+                attemptId,
+                nonce,
+                rootLength,
+                rootChecksum,
+                Math.min(startOffset, newEndOffset),
+                newEndOffset,
+                newLastEpoch,
+                maxTimestampMs,
+                Map.of(),
+                getRootEndOffset());
+    }
 
     public boolean isEmpty() {
         return startOffset == endOffset;

@@ -59,6 +59,12 @@ public record Topic(
         return partitions.getFirst().getGaps().getFirstOffset();
     }
 
+    /** S11: returns whether the partition's elected leader has not started, and may be waiting for the bucket. */
+    public boolean mayAwaitBucket(int partitionIndex) {
+        PartitionState state = partitions.get(partitionIndex);
+        return config.isRemoteStorageEnabled() && state.leader() != null && !state.isEpochStarted();
+    }
+
     public boolean isInternal() {
         return name.equals(OFFSETS_TOPIC_NAME);
     }

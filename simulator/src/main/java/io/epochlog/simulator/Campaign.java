@@ -50,6 +50,7 @@ public final class Campaign {
             "tiering_deleted_objects_total",
             "tiering_state_downloads_total",
             "copies_on_shared_bucket",
+            "runs_with_restores",
             "group_compactions_total",
             "transaction_timeouts_total",
             "transaction_orphans_total",

@@ -17,6 +17,7 @@ import io.epochlog.simulator.cluster.FaultKind;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.simulator.cluster.StorageVariant;
+import io.epochlog.simulator.restore.RestoreCheck;
 import io.epochlog.testkit.SimulatedDisk;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
@@ -59,6 +60,7 @@ public final class SeedRun {
     private final @Nullable TieringWorkload tiering;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
+    private @Nullable RestoreCheck restoreCheck;
 
     private SeedRun(long seed) {
         simulation = new Simulation(seed);
@@ -95,7 +97,13 @@ public final class SeedRun {
         SeedRun run = new SeedRun(seed);
         String failure = null;
         try {
-            run.runPhases();
+            if (!RestoreCheck.isDedicated(seed)) {
+                run.runPhases();
+            }
+            if (RestoreCheck.isEnabled(seed)) {
+                run.restoreCheck = new RestoreCheck(seed);
+                run.restoreCheck.runCheck();
+            }
         } catch (AssertionError | RuntimeException e) {
             failure = run.describeFailure(e);
         }
@@ -364,8 +372,10 @@ public final class SeedRun {
         } else {
             error.printStackTrace(new PrintWriter(text));
         }
-        return text + "Timeline, up to the failure at " + simulation.getNowMs() + " ms:" + System.lineSeparator()
-                + cluster.getTimeline().formatEvents(partitionId);
+        SimulatedCluster failedCluster = restoreCheck == null ? cluster : restoreCheck.getCluster();
+        return text + "Timeline, up to the failure at "
+                + failedCluster.getSimulation().getNowMs() + " ms:" + System.lineSeparator()
+                + failedCluster.getTimeline().formatEvents(partitionId);
     }
 
     private Map<String, Long> countBranches() {
@@ -383,6 +393,7 @@ public final class SeedRun {
                 counts.merge(Campaign.FOLLOWER_READS, consumer.getFollowerReadCount(), Long::sum);
             }
         }
+        counts.put("runs_with_restores", restoreCheck == null ? 0L : 1L);
         counts.put("copies_on_shared_bucket", tiering == null ? 0 : tiering.getCopyCount());
         counts.put(variant.getCounterName(cluster.getImage().getFeatureVersion()), 1L);
         counts.put("runs_with_controllers_" + layout.name().toLowerCase(Locale.ROOT), 1L);

@@ -27,11 +27,12 @@ final class GarbageCollector {
         this.objects = objects;
     }
 
-    CompletableFuture<Void> runRound(RemotePointer durable) {
+    /** While {@code isUploadBehind}, the data objects from the end of {@code durable} on stay: they can be the second copy of records that await a new upload. */
+    CompletableFuture<Void> runRound(RemotePointer durable, boolean isUploadBehind) {
         String recentName = ObjectNames.formatOffset(previousEndOffset < 0 ? durable.endOffset() : previousEndOffset);
         String startName = ObjectNames.formatOffset(durable.startOffset());
         return objects.loadRoot(durable).thenCompose(root -> {
-            Sweep sweep = new Sweep(durable, root);
+            Sweep sweep = new Sweep(durable, root, isUploadBehind ? durable.endOffset() : Long.MAX_VALUE);
             return sweep.sweepPages(rotationName, "")
                     .thenCompose(lastName -> {
                         boolean listedAll = rotationName.isEmpty() && lastName.isEmpty();
@@ -47,8 +48,10 @@ final class GarbageCollector {
     private final class Sweep {
         private final RemotePointer durable;
         private final IndexRoot root;
+        private final long keptDataOffset;
 
-        Sweep(RemotePointer durable, IndexRoot root) {
+        Sweep(RemotePointer durable, IndexRoot root, long keptDataOffset) {
+            this.keptDataOffset = keptDataOffset;
             this.durable = durable;
             this.root = root;
         }
@@ -82,6 +85,7 @@ final class GarbageCollector {
             ObjectNames.ParsedName parsed = ObjectNames.parseName(name);
             if (parsed == null
                     || !precedesRoot(parsed.attempt())
+                    || (parsed.offset() >= keptDataOffset && name.endsWith(".data"))
                     || root.state().stream().anyMatch(range -> range.name().equals(name))) {
                 return completedFuture(false);
             }

@@ -28,6 +28,19 @@ record IndexEditor(PartitionObjects objects, ObjectWriter writer, int pageEntryC
                         Stream.concat(children.stream(), kept.stream().skip(1)).toList(), startOffset));
     }
 
+    /** S19: removes the objects that end above {@code endOffset}. The remaining children of a page move into the root. */
+    CompletableFuture<List<IndexEntry>> removeAbove(List<IndexEntry> entries, long endOffset) {
+        List<IndexEntry> kept =
+                entries.stream().filter(entry -> entry.endOffset() <= endOffset).toList();
+        IndexEntry divided = IndexEntry.findEntryAt(entries, endOffset);
+        if (divided == null || divided.level() == IndexEntry.OBJECT_LEVEL || divided.startOffset() == endOffset) {
+            return completedFuture(kept);
+        }
+        return objects.loadChildren(divided)
+                .thenCompose(children -> removeAbove(
+                        Stream.concat(kept.stream(), children.stream()).toList(), endOffset));
+    }
+
     /** Appends {@code added}, and moves each complete run of one level into a page. */
     CompletableFuture<List<IndexEntry>> appendEntry(List<IndexEntry> entries, IndexEntry added) {
         List<IndexEntry> result =

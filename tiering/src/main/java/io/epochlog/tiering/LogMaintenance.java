@@ -3,39 +3,38 @@ package io.epochlog.tiering;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.metadata.RemotePointer;
-import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RemoteLog;
-import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.Search;
 import io.epochlog.tiering.BucketClaims.Access;
-import io.epochlog.tiering.format.IndexEntry;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One leadership's work in the bucket, in rounds of sequential steps: restore a lost pointer, make the latest one durable, upload, drop local copies and
  * collect garbage. Confined to the state thread.
  */
 final class LogMaintenance {
-    private static final Logger LOG = LoggerFactory.getLogger(LogMaintenance.class);
     private static final long MAX_AGE_SECONDS = Integer.MAX_VALUE;
 
     private final TieringContext context;
     private final PartitionLeader leader;
     private final PartitionLog log;
     private final RemoteLog remoteLog;
-    private final PartitionObjects objects;
+    private final ObjectChecks checks;
     private final PointerCommits commits;
     private final Uploader uploader;
+    private final PointerAdoption adoption;
+    private final LocalDrops drops;
     private final GarbageCollector collector;
     private final Job uploadJob;
     private final Job collectionJob;
     private RemotePointer durable = RemotePointer.NONE;
     private boolean markersChecked;
+
+    /** The attempt of a durable pointer whose root the bucket has lost, or -1. */
+    private long lostRootAttemptId = -1;
 
     /** When this leadership first saw the oldest record that is not uploaded, or -1. */
     private long pendingSinceMs = -1;
@@ -52,10 +51,12 @@ final class LogMaintenance {
         this.context = context;
         this.leader = leader;
         this.remoteLog = remoteLog;
-        this.objects = objects;
+        checks = new ObjectChecks(context, objects, shared.reader());
         log = leader.getLog();
         commits = new PointerCommits(context, objects);
-        uploader = new Uploader(context, shared, leader, objects);
+        uploader = new Uploader(context, shared, leader, checks);
+        adoption = new PointerAdoption(context, leader, checks, uploader);
+        drops = new LocalDrops(context, leader, checks, uploader);
         collector = new GarbageCollector(objects);
         uploadJob = new Job(context, "upload partition=" + leader.getPartitionId(), this::runUploadRound);
         collectionJob = new Job(
@@ -90,27 +91,24 @@ final class LogMaintenance {
                 seconds -> log.findRetentionOffset(nowMs, 1_000L * seconds + 1_000, -1) > nextOffset);
     }
 
-    /** The result says whether an object was uploaded, so that another can be due. */
+    /** The result says whether an object was uploaded or dropped, so that another can be due. */
     private CompletableFuture<Boolean> runUploadRound() {
         if (!leader.isServing() || !leader.isEpochCommitted()) {
             return completedFuture(false);
         }
         return adoptLostPointer()
                 .thenCompose(_ -> makeLatestDurable())
-                .thenCompose(_ -> dropLocalCopies())
-                .thenCompose(_ -> commitIfDue());
+                .thenCompose(_ -> drops.dropNextObject(durable))
+                .thenCompose(dropped -> commitIfDue().thenApply(uploaded -> dropped || uploaded))
+                // The cause can be a marker that another history has stored since.
+                .whenComplete((_, failure) -> markersChecked &= failure == null);
     }
 
     /** S6: a rollback of all disks can undo a durable pointer without a recovery. Until this step, the leader commits and deletes nothing. */
     private CompletableFuture<Void> adoptLostPointer() {
         return markersChecked
                 ? Futures.createCompleted()
-                : commits.adoptLostPointer(
-                                log,
-                                leader.getEpoch(),
-                                Access.WRITE,
-                                lost -> !RemoteRestore.lacksUploadedRecords(log, lost))
-                        .thenRun(() -> markersChecked = true);
+                : adoption.reconcileWithMarkers().thenRun(() -> markersChecked = true);
     }
 
     private CompletableFuture<Void> makeLatestDurable() {
@@ -120,57 +118,14 @@ final class LogMaintenance {
                 : commits.makeDurable(latest).thenRun(() -> durable = latest);
     }
 
-    /** S7: drops whole objects. Followers then raise their log starts as they do for retention. */
-    private CompletableFuture<Void> dropLocalCopies() {
-        long offset = log.getLogStartOffset();
-        RemotePointer pointer = durable;
-        if (!pointer.containsOffset(offset) || findDropLimit() <= offset) {
-            return Futures.createCompleted();
-        }
-        return objects.loadRoot(pointer)
-                .thenCompose(root -> objects.findEntry(root.entries(), offset, IndexEntry.OBJECT_LEVEL))
-                .thenCompose(object -> object.endOffset() > findDropLimit()
-                        ? Futures.createCompleted()
-                        : objects.hasObjectEndingWith(object.range())
-                                .thenCompose(present -> present ? dropObject(object) : replaceObject(pointer, object)));
-    }
-
-    /** Deletion evidence: a durable pointer names the object, a follower has compared it with its log, and it still exists. */
-    private CompletableFuture<Void> dropObject(IndexEntry object) {
-        if (object.endOffset() > findDropLimit()) {
-            return Futures.createCompleted();
-        }
-        leader.advanceLogStart(object.endOffset());
-        context.metrics.localDrops.increment();
-        return dropLocalCopies();
-    }
-
-    private CompletableFuture<Void> replaceObject(RemotePointer parent, IndexEntry object) {
-        LOG.warn(
-                "The bucket has lost object={} of partition={}; uploading it again",
-                object.range().name(),
-                leader.getPartitionId());
-        return uploader.replaceObject(parent, object).thenRun(context.metrics.replacedObjects::increment);
-    }
-
-    /** Returns the local start that the topic's local retention calls for. A replica that has just copied the state there needs it to stay. */
-    private long findDropLimit() {
-        Topic topic =
-                context.controller.getImage().findTopic(leader.getPartitionId().topicId());
-        if (topic == null || !topic.config().hasLocalRetention() || !leader.isServing() || log.isLogStartInUse()) {
-            return 0;
-        }
-        return log.findRetentionOffset(
-                leader.getRetentionTimeMs(),
-                topic.config().getLocalRetentionMs(),
-                topic.config().getLocalRetentionBytes());
-    }
-
     private CompletableFuture<Boolean> commitIfDue() {
         RemotePointer parent = remoteLog.getPointer();
         long nowMs = context.loop.getMonotonicMs();
         if (leader.hasEnded()) {
             return completedFuture(false);
+        }
+        if (parent.attemptId() == lostRootAttemptId) {
+            return uploader.rewriteRoot(parent, parent).thenApply(_ -> true);
         }
         if (isUploadDue(uploader.getNextOffset(parent), nowMs)) {
             return uploader.appendObject(parent).thenApply(_ -> {
@@ -205,9 +160,16 @@ final class LogMaintenance {
     }
 
     private CompletableFuture<Boolean> collectGarbage() {
+        RemotePointer pointer = durable;
         return context.claims
                 .requireRecentAccess(Access.DELETE)
-                .thenCompose(_ -> collector.runRound(durable))
+                .thenCompose(_ -> checks.checkRoot(pointer))
+                .thenCompose(intact -> {
+                    lostRootAttemptId = intact ? -1 : pointer.attemptId();
+                    return intact
+                            ? collector.runRound(pointer, uploader.getNextOffset(pointer) < uploader.getUploadLimit())
+                            : Futures.createCompleted();
+                })
                 .thenApply(_ -> {
                     nextCollectionMs = context.loop.getMonotonicMs() + context.settings.collectionIntervalMs();
                     return false;

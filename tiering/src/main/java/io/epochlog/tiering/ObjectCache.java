@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loaded and loading ranges of objects, in bounded memory. A load that does not fit waits in FIFO order. Objects never change, so nothing is
@@ -60,6 +61,13 @@ final class ObjectCache<T> {
         return entries.containsKey(key)
                 || (waitingEntries.isEmpty()
                         && tryEvictTo(capacityBytes / 2 - key.range().length()));
+    }
+
+    /** Returns null unless the range is in memory. */
+    @Nullable
+    T findValue(Key key) {
+        Entry entry = entries.get(key);
+        return entry != null && entry.value.isDone() ? entry.value.join() : null;
     }
 
     boolean containsKey(Key key) {

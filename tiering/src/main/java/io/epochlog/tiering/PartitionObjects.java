@@ -54,8 +54,9 @@ final class PartitionObjects {
                         length,
                         target != null && length <= target.length ? target : null))
                 .thenApply(bytes -> {
-                    TieringException.checkCondition(
-                            bytes.remaining() == length, "key=" + prefix + first.name() + " is too short");
+                    if (bytes.remaining() != length) {
+                        throw new ChecksumException("key=" + prefix + first.name() + " is too short");
+                    }
                     return ranges.stream()
                             .map(range -> checkContent(
                                     range,
@@ -90,6 +91,7 @@ final class PartitionObjects {
                         names.stream().map(name -> prefix + name).toList());
     }
 
+    /** The root of a limited pointer has entries beyond its end. */
     CompletableFuture<IndexRoot> loadRoot(RemotePointer pointer) {
         return pointer.isEmpty()
                 ? completedFuture(IndexRoot.createEmpty(pointer.endOffset()))
@@ -141,7 +143,7 @@ final class PartitionObjects {
 
     private ByteBuffer checkContent(ObjectRange range, ByteBuffer bytes) {
         if (!range.matchesBytes(bytes)) {
-            throw new TieringException(
+            throw new ChecksumException(
                     "key=" + prefix + range.name() + " fails its checksum at position=" + range.position());
         }
         return bytes;

@@ -2,19 +2,16 @@ package io.epochlog.tiering;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.tiering.BucketClaims.Access;
-import io.epochlog.tiering.format.IndexRoot;
 import io.epochlog.tiering.format.ObjectNames;
-import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,6 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 record PointerCommits(TieringContext context, PartitionObjects objects) {
     private static final Logger LOG = LoggerFactory.getLogger(PointerCommits.class);
+
+    RemotePointer getPointer() {
+        return context.controller.getImage().getRemote().getPointer(objects.getPartitionId());
+    }
 
     /** S5. After a failure, the commit can still take effect. */
     CompletableFuture<Void> commitPointer(int epoch, RemotePointer parent, RemotePointer pointer) {
@@ -43,9 +44,8 @@ record PointerCommits(TieringContext context, PartitionObjects objects) {
                 .requireRecentAccess(Access.WRITE)
                 .thenCompose(_ -> findLaterMarker(pointer))
                 .thenCompose(marker -> {
-                    if (marker.isPresent()) {
-                        throw createUnknownMarkerFailure(marker.get());
-                    }
+                    TieringException.checkCondition(
+                            marker.isEmpty(), "the bucket has a commit marker that the metadata lacks");
                     return objects.putObject(ObjectNames.formatMarkerName(pointer), List.of());
                 })
                 .thenCompose(_ -> context.claims.confirmAccess(Access.WRITE)));
@@ -60,38 +60,46 @@ record PointerCommits(TieringContext context, PartitionObjects objects) {
     }
 
     /**
-     * Commits the pointer of the newest marker if the metadata has lost it. Fails unless it {@code isInLog}. The claim comes first, so that a
-     * history that still runs stops deleting.
+     * Returns the newest marker if it is later than {@code known}. The claim comes first, so that a history that still runs stops deleting. From
+     * feature version 5 on, this fails until the leader's {@code epoch} is above the marker's.
      */
-    CompletableFuture<Void> adoptLostPointer(
-            PartitionLog log, int epoch, Access required, Predicate<RemotePointer> isInLog) {
-        RemotePointer known = context.controller.getImage().getRemote().getPointer(objects.getPartitionId());
+    CompletableFuture<Optional<ObjectNames.ParsedName>> findLostMarker(RemotePointer known, int epoch) {
         return context.claims
-                .requireRecentAccess(required)
+                .requireRecentAccess(Access.READ)
                 .thenCompose(_ -> findLaterMarker(known))
-                .thenCompose(last -> last.map(marker -> {
-                            ObjectRange range = Objects.requireNonNull(marker.root());
-                            return objects.loadRoot(range).thenCompose(root -> {
-                                RemotePointer lost = root.createPointer(marker.attempt(), range);
-                                if (!isInLog.test(lost)) {
-                                    throw createUnknownMarkerFailure(marker);
-                                }
-                                return commitLostPointer(log, epoch, known, lost, root);
-                            });
-                        })
-                        .orElseGet(Futures::createCompleted));
+                .thenApply(marker -> {
+                    if (marker.isPresent() && context.hasFeatureVersion5()) {
+                        requireEpochAbove(
+                                RemotePointer.extractEpoch(
+                                        marker.get().attempt().number()),
+                                epoch);
+                    }
+                    return marker;
+                });
     }
 
-    private CompletableFuture<Void> commitLostPointer(
-            PartitionLog log, int epoch, RemotePointer known, RemotePointer lost, IndexRoot root) {
-        return new LogComparison(objects, log)
-                .checkCommonPrefix(root, known.endOffset())
-                .thenCompose(_ -> commitPointer(epoch, known, lost))
-                .thenRun(() -> {
-                    context.metrics.adoptedPointers.increment();
-                    LOG.warn(
-                            "Restored the pointer of partition={} from the bucket: {}", objects.getPartitionId(), lost);
-                });
+    /** S19: fails unless the leader's {@code epoch} is above {@code usedEpoch}, which another history has used, and asks for one that is. */
+    void requireEpochAbove(int usedEpoch, int epoch) {
+        if (usedEpoch < epoch) {
+            return;
+        }
+        String problem = "the uploads have epoch=" + usedEpoch + ", and the leader only epoch=" + epoch;
+        TieringException.checkCondition(
+                context.hasFeatureVersion5(), problem + "; run `epochlog cluster finalize-upgrade`");
+        long newEpoch = Generations.selectEpochAbove(usedEpoch, context.loop.getWallClockMs());
+        if (newEpoch < Generations.getFirstEpoch(Generations.MAX_GENERATION + 1)) {
+            context.controller.sendProposals(
+                    List.of(new PartitionProposal.IncrementEpoch(objects.getPartitionId(), epoch, (int) newEpoch)));
+        }
+        throw new TieringException(problem);
+    }
+
+    /** Commits a pointer to a root that an earlier leader has stored. */
+    CompletableFuture<Void> adoptPointer(int epoch, RemotePointer known, RemotePointer lost) {
+        return commitPointer(epoch, known, lost).thenRun(() -> {
+            context.metrics.adoptedPointers.increment();
+            LOG.warn("Restored the pointer of partition={} from the bucket: {}", objects.getPartitionId(), lost);
+        });
     }
 
     /** {@code steps} end with a refresh of the image. */
@@ -103,12 +111,6 @@ record PointerCommits(TieringContext context, PartitionObjects objects) {
                 .thenCompose(_ -> steps.get())
                 .thenRun(() -> TieringException.checkCondition(
                         context.controller.getImage().getGeneration() == generation, "the metadata was recovered"));
-    }
-
-    private static TieringException createUnknownMarkerFailure(ObjectNames.ParsedName marker) {
-        return new TieringException(
-                "the bucket has root=" + Objects.requireNonNull(marker.root()).name()
-                        + ", whose records this log and the metadata lack; another copy of this cluster, or this one before a restore, uploaded them");
     }
 
     private CompletableFuture<Optional<ObjectNames.ParsedName>> findLaterMarker(RemotePointer known) {

@@ -27,50 +27,54 @@ import org.jspecify.annotations.Nullable;
 final class StateTransfer {
     private StateTransfer() {}
 
-    /** Returns the value of {@link IndexRoot#state} for {@code endOffset}. */
-    static CompletableFuture<List<ObjectRange>> uploadState(
-            RepairSource localLogs, PartitionId partitionId, long endOffset, ObjectWriter writer) {
+    static CompletableFuture<LogSnapshot> exportState(RepairSource localLogs, PartitionId partitionId, long endOffset) {
         CompletableFuture<@Nullable SnapshotCopy> export = new CompletableFuture<>();
         localLogs.readSnapshot(partitionId, endOffset, export::complete);
-        return export.thenCompose(copy -> {
+        return export.thenApply(copy -> {
             LogSnapshot snapshot = copy == null ? null : copy.snapshot();
             if (snapshot == null || snapshot.offset() != endOffset) {
                 throw new TieringException("the producer state at offset=" + endOffset + " is unavailable");
             }
-            ProducerRun file = snapshot.producerFile();
-            return writer.writeObject(
-                            writer.formatName(endOffset, "state"), IndexRoot.STATE_FORMAT.encodeValue(snapshot))
-                    .thenCompose(header -> file == null
-                            ? completedFuture(List.of(header))
-                            : uploadParts(
-                                    localLogs,
-                                    new ProducerBlocksRequest(partitionId, file, 0),
-                                    writer,
-                                    List.of(header)));
+            return snapshot;
         });
     }
 
-    /** Implements {@link RemoteStorage#downloadState} for a durable pointer. */
+    /** Returns the value of {@link IndexRoot#state} for a result of {@link #exportState}. */
+    static CompletableFuture<List<ObjectRange>> uploadState(
+            RepairSource localLogs, PartitionId partitionId, LogSnapshot snapshot, ObjectWriter writer) {
+        ProducerRun file = snapshot.producerFile();
+        return writer.writeObject(
+                        writer.formatName(snapshot.offset(), "state"), IndexRoot.STATE_FORMAT.encodeValue(snapshot))
+                .thenCompose(header -> file == null
+                        ? completedFuture(List.of(header))
+                        : uploadParts(
+                                localLogs, new ProducerBlocksRequest(partitionId, file, 0), writer, List.of(header)));
+    }
+
+    /** Returns the state of {@code root} without the content of its producer file. */
+    static CompletableFuture<LogSnapshot> readHeader(PartitionObjects objects, IndexRoot root) {
+        return objects.readRange(root.state().getFirst()).thenApply(IndexRoot.STATE_FORMAT::decodeValue);
+    }
+
+    /** The result is as for {@link PartitionLog#downloadSnapshot}. */
     static CompletableFuture<LogSnapshot> downloadState(
             TieringContext context, PartitionLog log, IndexRoot root, BooleanSupplier canceled) {
         PartitionObjects objects = new PartitionObjects(context, log.getPartitionId());
-        return objects.readRange(root.state().getFirst())
-                .thenApply(IndexRoot.STATE_FORMAT::decodeValue)
-                .thenCompose(snapshot -> {
-                    if (snapshot.producerFile() == null || canceled.getAsBoolean()) {
-                        return completedFuture(snapshot);
-                    }
-                    CompletableFuture<@Nullable LogSnapshot> download = new CompletableFuture<>();
-                    log.downloadSnapshot(
-                            snapshot, new PartSource(context, objects, root.state()), canceled, download::complete);
-                    return download.thenApply(downloaded -> {
-                        if (downloaded == null) {
-                            throw new TieringException(
-                                    "the producer state at offset=" + root.endOffset() + " was not downloaded");
-                        }
-                        return downloaded;
-                    });
-                });
+        return readHeader(objects, root).thenCompose(snapshot -> {
+            if (snapshot.producerFile() == null || canceled.getAsBoolean()) {
+                return completedFuture(snapshot);
+            }
+            CompletableFuture<@Nullable LogSnapshot> download = new CompletableFuture<>();
+            log.downloadSnapshot(
+                    snapshot, new PartSource(context, objects, root.state()), canceled, download::complete);
+            return download.thenApply(downloaded -> {
+                if (downloaded == null) {
+                    throw new TieringException(
+                            "the producer state at offset=" + root.endOffset() + " was not downloaded");
+                }
+                return downloaded;
+            });
+        });
     }
 
     private static CompletableFuture<List<ObjectRange>> uploadParts(

@@ -137,6 +137,7 @@ final class TieredLog implements RemoteLog {
     public long findRetentionOffset(long maxStampMs, long retentionBytes) {
         if (retentionSearchRunning
                 || getPointer().isEmpty()
+                || getPointer().isLimited()
                 || leader.getLog().getLogStartOffset() <= leader.getDeletedOffset()) {
             return 0;
         }

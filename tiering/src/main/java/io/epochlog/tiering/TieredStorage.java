@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.RemotePointer;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
@@ -15,9 +15,6 @@ import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
-import io.epochlog.storage.snapshot.LogSnapshot;
-import io.epochlog.tiering.BucketClaims.Access;
-import io.epochlog.tiering.format.IndexRoot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,10 +48,12 @@ public final class TieredStorage implements RemoteStorage {
         context = new TieringContext(runtime, broker.settings, broker.store, controller);
         waitingLeaders = new WaitingLeaders(controller);
         renewal = new Job(context, "renew this cluster's claim in the bucket", this::renewClaim);
+        BlockReader reader = new BlockReader(context);
         shared = new Uploader.Shared(
                 new TaskLimiter(runtime.loop(), broker.settings.uploadCount()),
                 new ArrayPool(context, broker.settings.objectBytes() + broker.settings.blockBytes()),
-                new Verifier(context, logStore, broker.verifications),
+                new Verifier(context, logStore, reader, broker.verifications),
+                reader,
                 localLogs);
         runtime.metrics()
                 .registerGauge(
@@ -85,35 +84,20 @@ public final class TieredStorage implements RemoteStorage {
     }
 
     @Override
-    public void adoptLostPointer(PartitionLog log, int epoch, BooleanSupplier canceled, Consumer<Boolean> callback) {
-        PartitionId partitionId = log.getPartitionId();
-        CompletableFuture<Void> adoption = new PointerCommits(context, new PartitionObjects(context, partitionId))
-                .adoptLostPointer(log, epoch, Access.READ, _ -> true);
-        context.handleResult(
-                waitingLeaders.trackRequest(partitionId, canceled, adoption).thenApply(_ -> true),
-                "find the newest upload of partition=" + partitionId + ", without which its leader cannot start",
-                adopted -> context.loop.execute(() -> callback.accept(adopted != null)));
-    }
-
-    @Override
-    public void downloadState(
+    public void prepareLeader(
             PartitionLog log,
-            RemotePointer pointer,
+            PartitionState state,
+            boolean readsMarkers,
             BooleanSupplier canceled,
-            Consumer<@Nullable LogSnapshot> callback) {
-        PartitionObjects objects = new PartitionObjects(context, log.getPartitionId());
-        CompletableFuture<IndexRoot> root =
-                new PointerCommits(context, objects).ensureDurable(pointer).thenCompose(_ -> objects.loadRoot(pointer));
+            Consumer<@Nullable Preparation> callback) {
+        PartitionId partitionId = log.getPartitionId();
+        ObjectChecks checks = new ObjectChecks(context, new PartitionObjects(context, partitionId), shared.reader());
+        CompletableFuture<Preparation> preparation = Futures.createCompleted()
+                .thenCompose(_ -> new LeaderPreparation(checks, log, state, canceled).prepareLog(readsMarkers));
         context.handleResult(
-                waitingLeaders.trackRequest(
-                        log.getPartitionId(),
-                        canceled,
-                        root.thenCompose(loaded -> StateTransfer.downloadState(context, log, loaded, canceled))),
-                "read the state of partition=" + log.getPartitionId() + ", without which its leader cannot start",
-                snapshot -> context.loop.execute(() -> {
-                    context.metrics.stateDownloads.add(snapshot == null ? 0 : 1);
-                    callback.accept(canceled.getAsBoolean() ? null : snapshot);
-                }));
+                waitingLeaders.trackPreparation(partitionId, canceled, preparation),
+                "read the uploads of partition=" + partitionId + ", without which its leader cannot start",
+                result -> context.loop.execute(() -> callback.accept(canceled.getAsBoolean() ? null : result)));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.runtime.objectstore.ObjectStore;
 import io.epochlog.runtime.objectstore.ObjectStoreException;
@@ -61,6 +62,10 @@ final class TieringContext {
 
     UUID getClusterId() {
         return Objects.requireNonNull(controller.getImage().getClusterId());
+    }
+
+    boolean hasFeatureVersion5() {
+        return controller.getImage().getFeatureVersion() >= FeatureVersion.V5;
     }
 
     boolean isAmongLowestLiveBrokers(int brokerCount) {

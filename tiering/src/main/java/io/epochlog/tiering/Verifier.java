@@ -17,8 +17,6 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.tiering.VerificationRequest.Reply;
 import io.epochlog.tiering.VerificationRequest.Status;
 import io.epochlog.tiering.format.IndexEntry;
-import io.epochlog.tiering.format.IndexPage;
-import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 
 /**
  * S4: before a commit, a follower reads the new objects from the bucket and compares them with its own log. A PUT's checksum would miss earlier
@@ -42,21 +39,24 @@ final class Verifier {
     private static final long MAX_REPLY_DELAY_MS = 400;
     private static final long RESULT_LIFETIME_MS = 10_000;
     private static final int MAX_VERIFICATION_COUNT = 2;
-    private static final int BLOCKS_PER_READ = 8;
 
     private final TieringContext context;
     private final LogStore store;
     private final TaskLimiter limiter;
-    private final ArrayPool arrays;
+    private final BlockReader reader;
     private final CallChannel<VerificationRequest, Reply> calls;
     private final Map<VerificationRequest, CompletableFuture<Reply>> results = new HashMap<>();
 
-    Verifier(TieringContext context, LogStore store, ShardCalls<VerificationRequest, Reply> shardCalls) {
+    Verifier(
+            TieringContext context,
+            LogStore store,
+            BlockReader reader,
+            ShardCalls<VerificationRequest, Reply> shardCalls) {
         shardCalls.registerHandler(context.runtime, this::handleRequest);
         this.context = context;
         this.store = store;
         limiter = new TaskLimiter(context.loop, MAX_VERIFICATION_COUNT);
-        arrays = new ArrayPool(context, BLOCKS_PER_READ * context.settings.blockBytes());
+        this.reader = reader;
         calls = new CallChannel<>(
                 context.runtime,
                 context.controller,
@@ -129,7 +129,11 @@ final class Verifier {
                                     request.smallObjects(),
                                     range -> objects.readRange(range).thenAccept(_ -> {}))
                             .thenCompose(_ -> Futures.runInOrder(
-                                    request.dataObjects(), entry -> verifyDataObject(request, objects, entry)));
+                                    request.dataObjects(),
+                                    entry -> reader.visitBlocks(
+                                            objects,
+                                            entry,
+                                            (block, batches) -> compareBlock(getJoinedLog(request), block, batches))));
                 })
                 .thenApply(_ -> new Reply(Status.VERIFIED, ""));
         context.handleResult(
@@ -142,31 +146,17 @@ final class Verifier {
                         Objects.requireNonNullElse(failure.getCause(), failure).getMessage())));
     }
 
-    private CompletableFuture<Void> verifyDataObject(
-            VerificationRequest request, PartitionObjects objects, IndexEntry entry) {
-        return objects.readRange(entry.range())
-                .thenCompose(page -> Futures.runInOrder(
-                        IndexPage.FORMAT.decodeValue(page).entries().stream()
-                                .gather(Gatherers.windowFixed(BLOCKS_PER_READ))
-                                .toList(),
-                        blocks -> verifyBlocks(request, objects, blocks)));
-    }
-
-    private CompletableFuture<Void> verifyBlocks(
-            VerificationRequest request, PartitionObjects objects, List<IndexEntry> blocks) {
-        List<ObjectRange> ranges = blocks.stream().map(IndexEntry::range).toList();
-        return arrays.acquireArray()
-                .thenCompose(array -> objects.readAdjacentRanges(ranges, array)
-                        .thenCompose(contents -> compareBlocks(request, objects, blocks, contents)
-                                .whenComplete((_, _) -> arrays.releaseArray(array))));
-    }
-
-    private CompletableFuture<Void> compareBlocks(
-            VerificationRequest request, PartitionObjects objects, List<IndexEntry> blocks, List<ByteBuffer> contents) {
-        return Futures.runInOrder(
-                blocks,
-                block -> new LogComparison(objects, getJoinedLog(request))
-                        .compareBlock(block, contents.get(blocks.indexOf(block)), block.endOffset()));
+    /** The batches below the log start have expired, and are skipped. */
+    private static CompletableFuture<Void> compareBlock(PartitionLog log, IndexEntry block, ByteBuffer batches) {
+        long offset = Math.max(block.startOffset(), log.getLogStartOffset());
+        if (offset >= block.endOffset()) {
+            return Futures.createCompleted();
+        }
+        ByteBuffer uploaded = RemoteBlock.sliceBatches(batches, offset, block.endOffset(), Integer.MAX_VALUE);
+        return LocalBlock.readFrom(log, offset, block.endOffset(), uploaded.remaining())
+                .thenAccept(local -> TieringException.checkCondition(
+                        local.releaseAndCompare(uploaded),
+                        "the uploaded batches from offset=" + offset + " differ from the local ones"));
     }
 
     private PartitionLog getJoinedLog(VerificationRequest request) {

@@ -53,10 +53,10 @@ class IndexTest {
         String laterAttemptKey = storeObject(4_000, 4_002);
 
         GarbageCollector collector = new GarbageCollector(bucket.objects);
-        bucket.awaitResult(collector.runRound(pointer));
+        bucket.awaitResult(collector.runRound(pointer, false));
         assertThat(listDataKeys()).hasSize(2_502).contains(orphanKey);
         for (int round = 0; round < 3; round++) {
-            bucket.awaitResult(collector.runRound(pointer));
+            bucket.awaitResult(collector.runRound(pointer, false));
         }
         assertThat(listDataKeys()).hasSize(2_501).contains(laterAttemptKey).doesNotContain(orphanKey);
         // Of 62 complete pages, the first 24 name an expired object.

@@ -5,8 +5,10 @@ import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.OutputOptions;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -60,6 +62,12 @@ public final class ForceElectionCommand implements Runnable {
             description = "Run the elections. Without it, the replicas are shown and nothing changes.")
     boolean isDataLossAccepted;
 
+    @Option(
+            names = "--ignore-uploads",
+            description =
+                    "For topics with remote storage: keep the elected log, and give up the uploaded records that it lacks. Needs no bucket.")
+    boolean ignoresUploads;
+
     private final List<String> failures = new ArrayList<>();
 
     @Override
@@ -87,6 +95,10 @@ public final class ForceElectionCommand implements Runnable {
 
     public List<PartitionReport> electSelectedLeaders(ClusterView cluster) {
         cluster.requireCurrentMetadata();
+        if (ignoresUploads && cluster.fetchFeatureVersion() < FeatureVersion.V5) {
+            throw new CommandException(
+                    "--ignore-uploads needs feature version 5; run 'epochlog cluster finalize-upgrade'");
+        }
         List<PartitionReport> results = new ArrayList<>();
         cluster.visitTopics(
                 topicName == null ? List.of() : List.of(topicName),
@@ -98,7 +110,7 @@ public final class ForceElectionCommand implements Runnable {
     private List<PartitionReport> electLeaders(ClusterView cluster, Topic topic) {
         List<Integer> indexes = partitionIndexes.isEmpty()
                 ? ClusterView.selectPartitions(topic, null).stream()
-                        .filter(index -> topic.partitions().get(index).leader() == null)
+                        .filter(index -> topic.partitions().get(index).leader() == null || topic.mayAwaitBucket(index))
                         .toList()
                 : partitionIndexes.stream()
                         .distinct()
@@ -110,9 +122,12 @@ public final class ForceElectionCommand implements Runnable {
         int candidateId =
                 brokerId == null ? -1 : cluster.getBroker(brokerId).identity().brokerId();
         for (int index : indexes) {
+            BrokerIncarnation leader = topic.partitions().get(index).leader();
+            int electedId =
+                    brokerId == null && leader != null && topic.mayAwaitBucket(index) ? leader.brokerId() : candidateId;
             try {
-                cluster.executeRequest(
-                        new OperatorRequest.ForceElection(new PartitionId(topic.id(), index), candidateId));
+                cluster.executeRequest(new OperatorRequest.ForceElection(
+                        new PartitionId(topic.id(), index), electedId, ignoresUploads));
             } catch (CommandException e) {
                 if (cluster.isDeleted(topic)) {
                     throw e;

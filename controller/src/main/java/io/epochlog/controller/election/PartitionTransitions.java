@@ -73,7 +73,32 @@ public final class PartitionTransitions {
     /** R1: every assignment change increments the epoch. */
     public static PartitionState changeAssignment(
             PartitionState state, List<Integer> replicas, List<Integer> targetReplicas) {
-        int epoch = Math.incrementExact(state.epoch());
+        return continueInEpoch(state, Math.incrementExact(state.epoch()), replicas, targetReplicas);
+    }
+
+    /** S19: the leader continues in {@code epoch}. The gaps of pending elections move there, since its log may get any lower epoch. */
+    public static PartitionState raiseEpoch(PartitionState state, int epoch) {
+        return changeGaps(
+                continueInEpoch(state, epoch, state.replicas(), state.targetReplicas()),
+                state.offsetGaps().stream()
+                        .map(gap ->
+                                !gap.isInitial() && state.isElectionPending(gap.epoch()) ? gap.withEpoch(epoch) : gap)
+                        .toList());
+    }
+
+    /** S19: records the operator's choice in the gap of the forced election that {@code state} has just had. */
+    static PartitionState ignoreUploads(PartitionState state) {
+        List<OffsetGap> gaps = new ArrayList<>(state.offsetGaps());
+        gaps.add(gaps.removeLast().markUploadsIgnored());
+        return changeGaps(state, List.copyOf(gaps));
+    }
+
+    private static PartitionState changeGaps(PartitionState state, List<OffsetGap> gaps) {
+        return changeIsr(state, state.isr(), state.lastStart(), state.minLogStartOffset(), state.hiddenRanges(), gaps);
+    }
+
+    private static PartitionState continueInEpoch(
+            PartitionState state, int epoch, List<Integer> replicas, List<Integer> targetReplicas) {
         // An election that has not started yet takes effect in the new epoch, which must carry its mark (R9).
         int pendingEpoch = state.isEpochStarted() ? Integer.MIN_VALUE : state.epoch();
         return new PartitionState(
@@ -230,11 +255,7 @@ public final class PartitionTransitions {
         List<OffsetGap> gaps = state.offsetGaps().stream()
                 .map(gap -> gap.isInitial()
                         ? gap
-                        : new OffsetGap(
-                                gap.epoch(),
-                                gap.startOffset(),
-                                gap.endOffset(),
-                                Math.min(gap.deletedOffset(), state.minLogStartOffset())))
+                        : gap.withDeletedOffset(Math.min(gap.deletedOffset(), state.minLogStartOffset())))
                 .toList();
         return changeIsr(state, state.isr(), state.lastStart(), state.minLogStartOffset(), List.of(), gaps);
     }

@@ -18,6 +18,7 @@ import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.runtime.FeatureVersion;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -236,6 +237,20 @@ public final class RecoveryElections {
 
     /** R9: the only election that may lose committed records. */
     public void forceElection(WriteBatch batch, ControllerRequest.ForceElection request) {
+        if (request.ignoresUploads() && batch.getImage().getFeatureVersion() < FeatureVersion.V5) {
+            throw new RequestException(
+                    ControllerError.INVALID_REQUEST,
+                    "--ignore-uploads needs feature version 5; run 'epochlog cluster finalize-upgrade'");
+        }
+        electForcedLeader(batch, request);
+        if (request.ignoresUploads()) {
+            batch.putPartition(
+                    request.partitionId(),
+                    PartitionTransitions.ignoreUploads(batch.getPartition(request.partitionId())));
+        }
+    }
+
+    private void electForcedLeader(WriteBatch batch, ControllerRequest.ForceElection request) {
         PartitionId partitionId = request.partitionId();
         PartitionState partition = RequestException.requirePartition(batch.getImage(), partitionId);
         if (RollbackGuard.isUnconfirmed(batch.getState(), partition)) {
@@ -244,6 +259,18 @@ public final class RecoveryElections {
                     "the ISR members have not confirmed the restarted controllers yet; retry");
         }
         BrokerIncarnation currentLeader = partition.leader();
+        if (currentLeader != null
+                && request.brokerId() == currentLeader.brokerId()
+                && RequestException.requireTopic(batch.getImage(), partitionId.topicId())
+                        .mayAwaitBucket(partitionId.index())) {
+            // S19: its election has already established that it may lead.
+            batch.addCommitCallback(() -> LOG.warn(
+                    "Forced {} to choose between its log and the bucket: {}; committed records may be lost",
+                    currentLeader,
+                    request));
+            elections.electLeader(batch, partitionId, currentLeader, ElectionKind.FORCED);
+            return;
+        }
         if (currentLeader != null) {
             boolean mayBeBlocked = mayBeBlockedByDamage(batch.getImage(), partition);
             if (!mayBeBlocked || request.brokerId() != currentLeader.brokerId()) {
@@ -421,18 +448,22 @@ public final class RecoveryElections {
         elections.electLeader(batch, partitionId, leader, kind);
     }
 
-    /** R16: a rollback begins no generation, so the next epoch must exceed those that only the replicas still have. */
+    /**
+     * R16: a rollback begins no generation, so the next epoch must exceed those that only the replicas still have. After a recovery, those can
+     * be from a raise (S19) that no image had yet.
+     */
     private void skipLostEpochs(WriteBatch batch, PartitionId partitionId) {
         PartitionState partition = batch.getPartition(partitionId);
-        if (!partition.isr().stream().allMatch(BrokerIncarnation::invalid)) {
+        if (!partition.isIsrUnknown()) {
             return;
         }
+        boolean isRolledBack = partition.isr().stream().allMatch(BrokerIncarnation::invalid);
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         int epoch = Math.addExact(
                 validReports.stream()
                         .mapToInt(report -> report.position().epoch())
                         .reduce(partition.epoch(), Math::max),
-                validReports.size() < partition.replicas().size() ? LOST_EPOCH_COUNT : 0);
+                isRolledBack && validReports.size() < partition.replicas().size() ? LOST_EPOCH_COUNT : 0);
         if (epoch > partition.epoch()) {
             batch.putPartition(
                     partitionId,

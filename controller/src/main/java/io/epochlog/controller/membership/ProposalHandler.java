@@ -98,7 +98,10 @@ public final class ProposalHandler {
             case PartitionProposal.ReportPosition report -> recoveries.handleReport(batch, sender, report);
             case PartitionProposal.ReportDeletedEnd _ -> {}
             case PartitionProposal.IncrementEpoch increment -> {
-                if (fromLeader && increment.epoch() == partition.epoch() && partition.isEpochStarted()) {
+                boolean current = fromLeader && increment.epoch() == partition.epoch();
+                if (current && increment.minEpoch() > partition.epoch()) {
+                    batch.putPartition(partitionId, PartitionTransitions.raiseEpoch(partition, increment.minEpoch()));
+                } else if (current && partition.isEpochStarted()) {
                     elections.electLeader(batch, partitionId, sender, ElectionKind.PLANNED);
                 }
             }

@@ -232,7 +232,13 @@ public final class ClusterRecovery {
                     generation,
                     Generations.getFirstIndex(generation),
                     RecoverySnapshot.encodeSnapshot(
-                            image, RecoverySnapshot.Counters.selectFor(generation, runtime.loop().getWallClockMs(), runtime.random().nextInt()), options.lostBrokerIds(), getHighestRecoveryBarrier()));
+                            image,
+                            RecoverySnapshot.Counters.selectFor(
+                                    generation,
+                                    runtime.loop().getWallClockMs(),
+                                    runtime.random().nextInt()),
+                            options.lostBrokerIds(),
+                            getHighestRecoveryBarrier()));
         } catch (IOException e) {
             throw describeDiskFailure(e);
         }

@@ -40,7 +40,8 @@ public final class RecoverySnapshot {
         public static Counters selectFor(int generation, long wallClockMs, int randomValue) {
             return new Counters(
                     generation,
-                    Math.toIntExact(Generations.selectEpochAbove(Generations.getFirstEpoch(generation) - 1, wallClockMs)),
+                    Math.toIntExact(
+                            Generations.selectEpochAbove(Generations.getFirstEpoch(generation) - 1, wallClockMs)),
                     Generations.getFirstProducerId(generation) + Integer.toUnsignedLong(randomValue));
         }
     }

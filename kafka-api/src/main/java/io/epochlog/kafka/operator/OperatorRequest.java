@@ -3,6 +3,7 @@ package io.epochlog.kafka.operator;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.Assignment;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
@@ -47,7 +48,12 @@ public sealed interface OperatorRequest {
 
     /** R9; a {@code brokerId} of -1 selects the live replica with the highest position. Answered with {@code Success}. */
     @WireTag(6)
-    record ForceElection(PartitionId partitionId, int brokerId) implements OperatorRequest {}
+    record ForceElection(
+            PartitionId partitionId, int brokerId, @Since(5) boolean ignoresUploads) implements OperatorRequest {
+        public ForceElection(PartitionId partitionId, int brokerId) {
+            this(partitionId, brokerId, false);
+        }
+    }
 
     /** Answered with {@code TopicGaps}. {@code TopicState} omits the gaps, so that 0.1.0's command line can read it. */
     @WireTag(120)

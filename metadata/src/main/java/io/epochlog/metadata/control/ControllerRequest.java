@@ -104,9 +104,19 @@ public sealed interface ControllerRequest {
     @Since(4)
     record DeclareStopped(BrokerIncarnation successor) implements ControllerRequest {}
 
-    /** R9: elects {@code brokerId}, or with -1 the live replica with the highest position, on a leaderless partition. */
+    /**
+     * R9: elects {@code brokerId}, or with -1 the live replica with the highest position, on a leaderless partition. S19: a leader that waits for
+     * the bucket can be named too.
+     *
+     * @param ignoresUploads whether the elected log prevails over the uploaded records that it lacks
+     */
     @WireTag(7)
-    record ForceElection(PartitionId partitionId, int brokerId) implements ControllerRequest {}
+    record ForceElection(
+            PartitionId partitionId, int brokerId, @Since(5) boolean ignoresUploads) implements ControllerRequest {
+        public ForceElection(PartitionId partitionId, int brokerId) {
+            this(partitionId, brokerId, false);
+        }
+    }
 
     @WireTag(8)
     record ElectPreferredLeader(PartitionId partitionId) implements ControllerRequest {}

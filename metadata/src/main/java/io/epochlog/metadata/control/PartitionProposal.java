@@ -57,8 +57,13 @@ public sealed interface PartitionProposal {
     @WireTag(500)
     record ReportDeletedEnd(PartitionId partitionId, long endOffset, long imageIndex) implements PartitionProposal {}
 
-    /** The leader of {@code epoch} asks to lead in a new epoch, which makes consumers validate their positions. */
+    /**
+     * The leader of {@code epoch} asks to lead in a new epoch, which makes consumers validate their positions.
+     *
+     * @param minEpoch S19: if it is above {@code epoch}, the new epoch, which the leader can ask for before it has started
+     */
     @Since(2)
     @WireTag(120)
-    record IncrementEpoch(PartitionId partitionId, int epoch) implements PartitionProposal {}
+    record IncrementEpoch(
+            PartitionId partitionId, int epoch, @Since(5) int minEpoch) implements PartitionProposal {}
 }

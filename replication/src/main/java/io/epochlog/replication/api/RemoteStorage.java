@@ -1,6 +1,6 @@
 package io.epochlog.replication.api;
 
-import io.epochlog.metadata.RemotePointer;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import java.util.List;
@@ -14,18 +14,16 @@ public interface RemoteStorage {
     /** Begins to upload for a leader of a topic with {@code remote.storage.enable}, until that leadership ends. */
     RemoteLog openLog(PartitionLeader leader);
 
-    /** S6: commits the bucket's newest pointer in {@code epoch}, if a recovery of the metadata has lost it. The callback gets false after a failure. */
-    void adoptLostPointer(PartitionLog log, int epoch, BooleanSupplier canceled, Consumer<Boolean> callback);
-
     /**
-     * S11: fetches the state of {@code log} as of the end of {@code pointer}, once that pointer is durable. The callback is as for {@link
-     * PartitionLog#downloadSnapshot}, but a recovery of the metadata can drop it.
+     * S11: finds out how {@code log} may lead in the epoch of {@code state}. With {@code readsMarkers}, the metadata may have lost the bucket's
+     * newest pointer. The callback gets null after a failure, and must install a state that it gets. A recovery of the metadata can drop it.
      */
-    void downloadState(
+    void prepareLeader(
             PartitionLog log,
-            RemotePointer pointer,
+            PartitionState state,
+            boolean readsMarkers,
             BooleanSupplier canceled,
-            Consumer<@Nullable LogSnapshot> callback);
+            Consumer<@Nullable Preparation> callback);
 
     /** Returns what keeps this shard from using the bucket, with the remedies. */
     List<String> listProblems();
@@ -35,4 +33,15 @@ public interface RemoteStorage {
      * which they must still be.
      */
     void claimBucket(LongConsumer callback, Consumer<String> onFailure);
+
+    /** The result of {@link #prepareLeader}. */
+    sealed interface Preparation {
+        record KeepLog() implements Preparation {}
+
+        /** {@code quarantine} is false only if the bucket has intact copies of all the log's retained records. */
+        record InstallState(LogSnapshot snapshot, boolean quarantine) implements Preparation {}
+
+        /** Both the log and the bucket hold something that the other would remove, so an operator must choose. */
+        record Conflict(String cause, long retryDelayMs) implements Preparation {}
+    }
 }

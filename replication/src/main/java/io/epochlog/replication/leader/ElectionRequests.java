@@ -28,7 +28,7 @@ final class ElectionRequests {
         long nowMs = context.clock().getActiveMs();
         if (nowMs >= nextEpochRequestMs) {
             nextEpochRequestMs = nowMs + EPOCH_REQUEST_INTERVAL_MS;
-            context.proposals().sendOnce(new PartitionProposal.IncrementEpoch(partitionId, epoch));
+            context.proposals().sendOnce(new PartitionProposal.IncrementEpoch(partitionId, epoch, 0));
         }
     }
 

@@ -5,16 +5,18 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.Topic;
+import io.epochlog.replication.api.RemoteStorage.Preparation;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.snapshot.LogSnapshot;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * S11: an elected leader whose log lacks uploaded records, as after a forced election. It continues at the end of those, from the state in the
- * bucket, so that they survive and the index has one lineage. Confined to the state thread.
+ * S11: an elected leader whose log lacks uploaded records, as after a forced election or a restore. Unless they conflict with its log (S19), it
+ * continues at the end of those, from the state in the bucket, so that they survive and the index has one lineage. Confined to the state thread.
  */
 public final class RemoteRestore implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(RemoteRestore.class);
@@ -60,16 +62,10 @@ public final class RemoteRestore implements Role {
     }
 
     public void start() {
-        if (!mayHaveLostPointer(context, log, state)) {
-            downloadStateIfRequired();
-        } else if (!closed) {
-            context.getRemoteStorage().adoptLostPointer(log, getEpoch(), () -> closed, adopted -> {
-                if (adopted) {
-                    downloadStateIfRequired();
-                } else {
-                    context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
-                }
-            });
+        if (!closed) {
+            context.getRemoteStorage()
+                    .prepareLeader(
+                            log, state, mayHaveLostPointer(context, log, state), () -> closed, this::applyPreparation);
         }
     }
 
@@ -90,32 +86,24 @@ public final class RemoteRestore implements Role {
         return context.controller().getImage().getRemote().getPointer(log.getPartitionId());
     }
 
-    private void downloadStateIfRequired() {
-        RemotePointer pointer = getPointer(context, log);
-        if (!lacksUploadedRecords(log, pointer)) {
-            completeWhenDurable();
-        } else if (!closed) {
-            context.getRemoteStorage().downloadState(log, pointer, () -> closed, snapshot -> {
-                if (snapshot == null) {
-                    context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
-                } else {
-                    installState(snapshot);
-                }
-            });
+    private void applyPreparation(@Nullable Preparation preparation) {
+        switch (preparation) {
+            case null -> context.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::start);
+            case Preparation.Conflict conflict -> context.getLoop().scheduleMs(conflict.retryDelayMs(), this::start);
+            case Preparation.KeepLog _ -> completeWhenDurable();
+            case Preparation.InstallState(LogSnapshot snapshot, boolean quarantine) ->
+                installState(snapshot, quarantine);
         }
     }
 
-    /** Deletion evidence: a durable pointer holds every retained record of a prefix of its lineage. Any other log goes to quarantine. */
-    private void installState(LogSnapshot snapshot) {
+    /** Deletion evidence: the objects of a durable pointer have just been compared with the log. Any other log goes to quarantine. */
+    private void installState(LogSnapshot snapshot, boolean quarantine) {
         LOG.warn(
                 "Continuing partition={} at offset={} from the bucket, because its log ends at {}",
                 log.getPartitionId(),
                 snapshot.offset(),
                 log.getEndPosition());
-        EpochHistory uploadedHistory = new EpochHistory();
-        uploadedHistory.replaceEntries(snapshot.history());
-        boolean isPrefix = uploadedHistory.containsPosition(log.getEndPosition(), snapshot.offset());
-        log.installSnapshot(snapshot, !isPrefix, replica.beginRewrite(this::completeWhenDurable));
+        log.installSnapshot(snapshot, quarantine, replica.beginRewrite(this::completeWhenDurable));
     }
 
     private void completeWhenDurable() {

@@ -1,6 +1,5 @@
 package io.epochlog.replication.transaction;
 
-import io.epochlog.metadata.RemotePointer;
 import io.epochlog.replication.api.AppendResult;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.transaction.TransactionReply.Status;
@@ -113,12 +112,10 @@ final class Participant {
                         callback.accept(TransactionReply.RETRY);
                         return;
                     }
-                    RemotePointer pointer = leader.getRemoteLog() == null
-                            ? RemotePointer.NONE
-                            : leader.getRemoteLog().getPointer();
-                    if (hasUploadedOutcome(pointer, open, reply.status())) {
-
-                        appendMarker(producer, !pointer.abortMarkerOffsets().containsKey(open.producerId()), callback);
+                    if (reply.status() != Status.RETRY
+                            && UploadedOutcome.findFor(leader, open) != UploadedOutcome.NOT_UPLOADED) {
+                        // The answer can concern a later transaction with the same identity.
+                        appendMarker(producer, false, callback);
                         return;
                     }
                     switch (reply.status()) {
@@ -170,12 +167,6 @@ final class Participant {
         } else {
             callback.accept(TransactionReply.RETRY);
         }
-    }
-
-    /** S17: returns whether a forced election has removed the marker, and only the uploaded records still show its outcome. */
-    private static boolean hasUploadedOutcome(RemotePointer pointer, TransactionRange open, Status status) {
-        return pointer.containsOffset(open.firstOffset())
-                && (status == Status.NO_TRANSACTION || status == Status.UNKNOWN_OUTCOME);
     }
 
     private void logUnknownOutcome(TransactionRange open) {
@@ -233,7 +224,9 @@ final class Participant {
         }
         TransactionRange open = transactions.findOpenTransaction(producer.producerId());
         if (open != null) {
-            return open.producerEpoch() == producer.epoch() && !mayHaveLostRecords(open);
+            return open.producerEpoch() == producer.epoch()
+                    && !mayHaveLostRecords(open)
+                    && UploadedOutcome.findFor(leader, open) == UploadedOutcome.NOT_UPLOADED;
         }
         Admission admission = admissionsByProducerId.get(producer.producerId());
         return admission != null && admission.producerEpoch() == producer.epoch();
@@ -250,7 +243,14 @@ final class Participant {
         return open.firstOffset() < leader.getGaps().getMinRecordOffset();
     }
 
+    /** S17: the outcome of a transaction with uploaded records overrides {@code committed}. */
     private void appendMarker(ProducerIdentity producer, boolean committed, Consumer<TransactionReply> callback) {
+        TransactionRange open = transactions.findOpenTransaction(producer.producerId());
+        UploadedOutcome uploaded = open == null ? UploadedOutcome.NOT_UPLOADED : UploadedOutcome.findFor(leader, open);
+        if (uploaded == UploadedOutcome.UNKNOWN) {
+            callback.accept(TransactionReply.RETRY);
+            return;
+        }
         admissionsByProducerId.remove(producer.producerId());
         Verification running = verificationsByProducerId.get(producer.producerId());
         if (running != null) {
@@ -259,7 +259,7 @@ final class Participant {
         leader.appendMarker(
                 producer.producerId(),
                 producer.epoch(),
-                committed,
+                uploaded == UploadedOutcome.NOT_UPLOADED ? committed : uploaded == UploadedOutcome.COMMITTED,
                 (status, _, _) -> callback.accept(
                         status == AppendResult.Status.COMMITTED ? TransactionReply.ENDED : TransactionReply.RETRY));
     }

@@ -105,7 +105,7 @@ public final class BlockingClient {
                 .orElse(null);
     }
 
-    private <R extends ApiMessage> Optional<R> callBroker(int brokerId, ApiMessage request, int version) {
+    public <R extends ApiMessage> Optional<R> callBroker(int brokerId, ApiMessage request, int version) {
         List<Optional<R>> responses = new ArrayList<>();
         client.<R>sendRequest(brokerId, request, version, response -> responses.add(Optional.ofNullable(response)));
         if (!cluster.getSimulation().tryRunUntil(() -> !responses.isEmpty(), TIMEOUT_MS)) {

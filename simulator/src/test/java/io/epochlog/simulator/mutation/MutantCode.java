@@ -37,8 +37,7 @@ public final class MutantCode {
         return completedFuture(null);
     }
 
-    public static CompletableFuture<Void> skipAdoption(
-            Object commits, Object log, int epoch, Object access, Object condition) {
+    public static CompletableFuture<Void> skipAdoption(Object adoption) {
         return completedFuture(null);
     }
 
@@ -46,8 +45,8 @@ public final class MutantCode {
         return completedFuture(null);
     }
 
-    public static CompletableFuture<Void> skipComparison(Object comparison, Object root, long offset) {
-        return completedFuture(null);
+    public static CompletableFuture<Boolean> reportIntact(Object checks, Object range) {
+        return completedFuture(true);
     }
 
     public static CompletableFuture<Void> skipDurability(Object commits, Object pointer) {

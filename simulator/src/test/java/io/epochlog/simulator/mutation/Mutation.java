@@ -326,6 +326,24 @@ enum Mutation {
     S18_OTHER_CLAIMS_ARE_IGNORED(
             "missing or short object",
             Patch.redirectCall("tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck")),
+    S19_RECOVERY_REPEATS_EPOCHS(
+            "used epoch",
+            Patch.replaceCall(
+                    "controller.recovery.ClusterRecovery#installImage -> getWallClockMs",
+                    (code, _) -> code.pop().lconst_0())),
+    S19_RECOVERY_REPEATS_PRODUCER_IDS(
+            "used producerId",
+            Patch.replaceCall(
+                    "controller.recovery.ClusterRecovery#installImage -> nextInt",
+                    (code, _) -> code.pop().iconst_0())),
+    S19_BUCKET_REPLACES_LOG(
+            "P1", Patch.overrideResult("tiering.LeaderPreparation#resolveConflict -> isForcedElectionPending", true)),
+    S19_PART_OF_TRANSACTION_IS_INSTALLED(
+            "a part of", Patch.overrideResult("tiering.TransactionScan#findProblem -> containsAll", true)),
+    S19_MARKER_IS_NOT_SUPERSEDED(
+            "the uploads", Patch.redirectCall("tiering.PointerAdoption#supersedeMarker -> rewriteRoot", "skipCall")),
+    S19_CHECKS_TRUST_CACHED_INDEX(
+            Patch.redirectCall("tiering.ObjectChecks#checkIndexObject -> checkSmallObject", "reportIntact")),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
             "kafka.fetch.FetchCursor#takeRemoteRecords -> listAborts",
             (code, _) -> code.pop2()
@@ -353,6 +371,9 @@ enum Mutation {
      * and transactions; most from 75,000,000 do.
      */
     IntStream streamSeeds() {
+        if (name().startsWith("S19_")) {
+            return IntStream.iterate(91_000_001, seed -> seed + 1);
+        }
         int firstSeed = name().startsWith("COMPACTION_") ? 75_000_001 : 1;
         return IntStream.iterate(name().matches("S\\d+_.*") ? 83_000_001 : firstSeed, seed -> seed + 1)
                 .filter(seed -> isReachableIn(SeedRun.drawProfile(seed)));

@@ -29,7 +29,7 @@ final class TieringMutationTest {
                     List.of(
                             NO_ADOPTION_BEFORE_START,
                             Patch.redirectCall(
-                                    "tiering.LogMaintenance#adoptLostPointer -> adoptLostPointer", "skipAdoption")),
+                                    "tiering.LogMaintenance#adoptLostPointer -> reconcileWithMarkers", "skipAdoption")),
                     "S18_DELETION_IGNORES_CLAIMS",
                     List.of(Patch.redirectCall(
                             "tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck")),
@@ -46,11 +46,10 @@ final class TieringMutationTest {
                     "S18_FOREIGN_CLAIMS_EXPIRE",
                     List.of(Patch.overrideResult("tiering.ClaimWatch#isAncestor -> containsImage", true)),
                     "S18_ADOPTION_TRUSTS_EPOCH",
-                    List.of(Patch.redirectCall(
-                            "tiering.PointerCommits#commitLostPointer -> checkCommonPrefix", "skipComparison")),
+                    List.of(Patch.overrideResult("tiering.LogComparison#compareBatches -> releaseAndCompare", true)),
                     "S17_REMOVED_MARKER_IS_ABORTED",
                     List.of(Patch.overrideResult(
-                            "replication.transaction.Participant#hasUploadedOutcome -> containsOffset", false))));
+                            "replication.transaction.UploadedOutcome#findFor -> containsOffset", false))));
 
     @ParameterizedTest
     @CsvSource({

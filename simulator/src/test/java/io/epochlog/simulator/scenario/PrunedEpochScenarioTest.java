@@ -634,7 +634,7 @@ final class PrunedEpochScenarioTest {
         scenario.getBroker(leaderId)
                 .node()
                 .getController()
-                .sendProposals(List.of(new PartitionProposal.IncrementEpoch(Scenario.PARTITION_ID, epoch)));
+                .sendProposals(List.of(new PartitionProposal.IncrementEpoch(Scenario.PARTITION_ID, epoch, 0)));
         return epoch;
     }
 

@@ -119,6 +119,8 @@ final class SharedBucketTest {
                 .listNodeIds()
                 .forEach(nodeId -> scenario.getNode(nodeId).kill());
         scenario.checker.getBucketChecker().setSuspended(true);
+        // Otherwise the copy would find the marker at once, and leave its epoch.
+        other.findObjectStore().setStopped(true);
         startCopy(copy, false);
         assertThat(Objects.requireNonNull(other.getImage().findPartition(Scenario.PARTITION_ID))
                         .epoch())
@@ -129,20 +131,22 @@ final class SharedBucketTest {
                     .isEqualTo("offset=" + sequence);
         }
 
+        other.findObjectStore().setStopped(false);
         if (recoveredAfterwards) {
             CompletableFuture<?> recovery = other.startRecovery(101, Set.of(), 10_000);
             scenario.waitUntil(recovery::isDone);
             other.endRecovery();
-        } else {
-            assertThat(claimBucket(other)).isInstanceOf(OperatorResponse.Success.class);
+            scenario.waitUntil(other::isHealthy);
         }
-        scenario.runForMs(OBSERVATION_MS);
-        assertThat(other.getImage()
-                        .getRemote()
-                        .getPointer(Scenario.PARTITION_ID)
-                        .endOffset())
-                .isEqualTo(300);
-        assertThat(listProblems(other)).anyMatch(problem -> problem.contains("differ from the local ones"));
+        assertThat(claimBucket(other)).isInstanceOf(OperatorResponse.Success.class);
+        scenario.waitUntil(() -> other.getRunningBrokers().stream()
+                .allMatch(broker -> broker.findLog(Scenario.PARTITION_ID).getLogStartOffset() == 400));
+
+        KafkaTestClient reader = connectCopyLeader(copy);
+        assertThat(listProblems(other)).isEmpty();
+        // Each record of the original has its offset as its timestamp.
+        assertThat(reader.listOffset(320)).isEqualTo("offset=319");
+        assertThat(reader.listOffset(100)).isEqualTo("offset=100");
     }
 
     @Test

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bucket that is stopped or loses objects, and elections and recoveries that lose what it holds. */
 final class TieredStorageFaultTest {
@@ -179,6 +178,17 @@ final class TieredStorageFaultTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void transactionWhoseMarkerWasRemovedKeepsItsUploadedOutcome(boolean committed) {
+        assertUploadedOutcomeIsKept(committed, false);
+    }
+
+    /** In protocol version 1, the coordinator's answer concerns that next transaction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadedOutcomeIsKeptAfterNextTransactionHasBegun(boolean committed) {
+        assertUploadedOutcomeIsKept(committed, true);
+    }
+
+    private static void assertUploadedOutcomeIsKept(boolean committed, boolean beginsNextTransaction) {
         TransactionScenario producer =
                 new TransactionScenario(1, NodeSettings.FIXED_LEADERS, List.of(3, 4, C), UPLOADS);
         TieredScenario tiered = new TieredScenario(producer.scenario);
@@ -195,8 +205,12 @@ final class TieredStorageFaultTest {
         scenario.commitRecords(A, 1);
         producer.requests = firstRequests;
         producer.endTransaction(committed);
-        // The coordinator forgets the outcome.
-        producer.initProducer();
+        if (beginsNextTransaction) {
+            producer.writeValue(1, "next");
+        } else {
+            // The coordinator forgets the outcome.
+            producer.initProducer();
+        }
         scenario.waitUntil(() -> tiered.getPointer().endOffset() == 1);
         scenario.forceElection(2, C, A, B);
         scenario.simulation.getNetwork().unblockAllLinks();
@@ -249,7 +263,6 @@ final class TieredStorageFaultTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void forcedLeaderContinuesWithoutUploadedRecordsThatAreLost() {
         TieredScenario tiered = new TieredScenario(UPLOADS);
         ClusterScenario scenario = tiered.scenario;
@@ -258,8 +271,20 @@ final class TieredStorageFaultTest {
         tiered.awaitCompleteBucket();
         scenario.checker.getBucketChecker().setSuspended(true);
         tiered.bucket.getObjects().clear();
+        List.of(A, B).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.waitUntil(() -> scenario.getLeaderId() == -1);
+        scenario.callController(C, new ControllerRequest.ForceElection(PARTITION_ID, C));
+        scenario.runForMs(3_000);
+        assertThat(tiered.listProblems()).anyMatch(problem -> problem.contains("--ignore-uploads"));
 
-        scenario.forceElection(2, C, A, B);
+        scenario.callController(C, new ControllerRequest.ForceElection(PARTITION_ID, C, true));
+
+        scenario.awaitLeader(2, C);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        scenario.commitRecords(C, 1);
+        scenario.waitUntil(() -> tiered.getPointer().endOffset() == scenario.getHighWatermark(C));
+        assertThat(scenario.cluster.getCount("storage_quarantines_total")).isEqualTo(2);
     }
 
     @Test
@@ -275,7 +300,8 @@ final class TieredStorageFaultTest {
         scenario.runForMs(5_000);
 
         assertThat(tiered.listProblems())
-                .anyMatch(problem -> problem.matches("the leader of \\w+-0 waits for the bucket: LIST .* timed out"));
+                .anyMatch(problem -> problem.matches(
+                        "the leader of \\w+-0 waits for the bucket: LIST .* timed out\\. .* --ignore-uploads`"));
         tiered.bucket.setStopped(false);
         scenario.waitUntil(scenario.cluster::isHealthy);
         tiered.assertRecordsAreReadable(0);

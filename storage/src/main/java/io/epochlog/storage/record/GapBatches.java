@@ -1,5 +1,6 @@
 package io.epochlog.storage.record;
 
+import io.epochlog.metadata.OffsetGaps;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -43,10 +44,15 @@ public final class GapBatches {
                 && !FillerBatches.isFiller(buffer, position);
     }
 
-    /** Returns the part of {@code batches} before the first gap batch. */
-    public static ByteBuffer sliceBeforeGap(ByteBuffer batches) {
+    /**
+     * Returns the part of {@code batches} before the first gap batch that ends in one of {@code gaps}. The uploads of an abandoned history can hold other gap
+     * batches, which a reader cannot skip.
+     */
+    public static ByteBuffer sliceBeforeGap(ByteBuffer batches, OffsetGaps gaps) {
         int position = batches.position();
-        while (position < batches.limit() && !isGapBatch(batches, position)) {
+        while (position < batches.limit()
+                && !(isGapBatch(batches, position)
+                        && gaps.containsOffset(BatchHeader.getEndOffset(batches, position) - 1))) {
             position += BatchHeader.getBatchSize(batches, position);
         }
         return batches.slice(batches.position(), position - batches.position());

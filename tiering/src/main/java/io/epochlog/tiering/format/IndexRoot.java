@@ -25,8 +25,10 @@ public record IndexRoot(
         return new IndexRoot(offset, offset, -1, Map.of(), List.of(), List.of());
     }
 
+    /** {@code newEntries} is not empty. If they end elsewhere, the caller replaces the components that describe the end. */
     public IndexRoot withEntries(long newStartOffset, List<IndexEntry> newEntries) {
-        return new IndexRoot(newStartOffset, endOffset, lastEpoch, abortMarkerOffsets, newEntries, state);
+        return new IndexRoot(
+                newStartOffset, newEntries.getLast().endOffset(), lastEpoch, abortMarkerOffsets, newEntries, state);
     }
 
     public RemotePointer createPointer(AttemptId attempt, ObjectRange range) {
@@ -39,6 +41,7 @@ public record IndexRoot(
                 endOffset,
                 lastEpoch,
                 IndexEntry.findMaxTimestampMs(entries),
-                abortMarkerOffsets);
+                abortMarkerOffsets,
+                0);
     }
 }

@@ -51,13 +51,14 @@ public final class ObjectNames {
     }
 
     public static String formatMarkerName(RemotePointer pointer) {
-        return MARKER_PREFIX + formatAttempt(AttemptId.extractFrom(pointer)) + "-" + formatOffset(pointer.endOffset())
-                + "-" + HEX.toHexDigits(pointer.rootLength()) + "-" + HEX.toHexDigits(pointer.rootChecksum());
+        return MARKER_PREFIX + formatAttempt(AttemptId.extractFrom(pointer)) + "-"
+                + formatOffset(pointer.getRootEndOffset()) + "-" + HEX.toHexDigits(pointer.rootLength()) + "-"
+                + HEX.toHexDigits(pointer.rootChecksum());
     }
 
     public static ObjectRange locateRoot(RemotePointer pointer) {
         return new ObjectRange(
-                formatRootName(pointer.endOffset(), AttemptId.extractFrom(pointer)),
+                formatRootName(pointer.getRootEndOffset(), AttemptId.extractFrom(pointer)),
                 0,
                 pointer.rootLength(),
                 pointer.rootChecksum());

@@ -1,7 +1,7 @@
 package io.epochlog.tiering.format;
 
 /** A step of tiered storage has failed without an effect on any record, and can be repeated. */
-public final class TieringException extends RuntimeException {
+public class TieringException extends RuntimeException {
     public TieringException(String message) {
         super(message, null, false, false);
     }

@@ -1,0 +1,38 @@
+package io.epochlog.replication.transaction;
+
+import io.epochlog.metadata.RemotePointer;
+import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.api.RemoteLog;
+import io.epochlog.storage.transaction.TransactionRange;
+
+/**
+ * S17: what the bucket says about a transaction that is open in the log. Only decided transactions are uploaded, so a forced election or a restore
+ * has removed the marker of one that has uploaded records. Objects never change, so its new marker must repeat their outcome.
+ */
+enum UploadedOutcome {
+    NOT_UPLOADED,
+    COMMITTED,
+    ABORTED,
+    /** It has dropped records, and the metadata's pointer does not show their outcome yet. It stays open. */
+    UNKNOWN;
+
+    static UploadedOutcome findFor(PartitionLeader leader, TransactionRange open) {
+        RemoteLog remoteLog = leader.getRemoteLog();
+        if (remoteLog == null) {
+            return NOT_UPLOADED;
+        }
+        RemotePointer pointer = remoteLog.getPointer();
+        if (!pointer.isLimited() && open.firstOffset() < pointer.endOffset()) {
+            if (pointer.abortMarkerOffsets().containsKey(open.producerId())) {
+                return ABORTED;
+            } else if (pointer.containsOffset(open.firstOffset())) {
+                return COMMITTED;
+            }
+        }
+        long localStartOffset = leader.getLog().getLogStartOffset();
+        return Math.max(open.firstOffset(), leader.getDeletedOffset()) < localStartOffset
+                        && (pointer.isLimited() || pointer.endOffset() < localStartOffset)
+                ? UNKNOWN
+                : NOT_UPLOADED;
+    }
+}

@@ -1,0 +1,355 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
+import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.simulator.cluster.NodeSettings;
+import io.epochlog.simulator.restore.RestorableCluster;
+import io.epochlog.simulator.restore.RestorableCluster.Backup;
+import io.epochlog.simulator.restore.RestoreClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** S19: a restored cluster meets the uploads, epochs and producer IDs of the history that it has abandoned. */
+final class RestoredHistoryTest {
+    private static final long HOUR_MS = 3_600_000;
+
+    private RestorableCluster restorable;
+    private RestoreClient client;
+    private final NavigableMap<Long, String> expectedValues = new TreeMap<>();
+
+    @Test
+    void secondRestoreRepeatsNoEpochOrProducerId() {
+        startCluster(Map.of(), false);
+        Backup backup = restorable.createBackup();
+        List<Integer> epochs = new ArrayList<>();
+        List<Long> producerIds = new ArrayList<>();
+
+        for (int count = 0; count < 2; count++) {
+            restoreBackup(backup);
+            epochs.add(restorable.getState().epoch());
+            producerIds.add(client.initProducer("billing", 2).getProducerId());
+        }
+
+        assertThat(epochs.getLast()).isGreaterThan(epochs.getFirst() + 10);
+        assertThat(Math.abs(producerIds.getLast() - producerIds.getFirst())).isGreaterThan(20_000_000);
+    }
+
+    @ParameterizedTest(name = "beforeFinalization={0}")
+    @ValueSource(booleans = {false, true})
+    void abandonedUploadsDoNotReplaceLaterRecords(boolean beforeFinalization) {
+        startCluster(Map.of(), beforeFinalization);
+        produceRecords(10);
+        Backup backup = restorable.createBackup();
+        restorable.alterSettings(UPLOADS);
+        uploadAbandonedRecords(40);
+        restoreBackup(backup);
+        produceRecords(20);
+        restorable.alterSettings(UPLOADS);
+
+        restorable.getCluster().getSimulation().runForMs(2_000);
+        restoreBackup(restorable.createBackup());
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @ParameterizedTest(name = "purgeOffset={0}")
+    @ValueSource(longs = {15, 20})
+    void purgeAfterBackupDeletesNoRestoredRecord(long purgeOffset) {
+        startCluster(UPLOADS, false);
+        produceRecords(20);
+        restorable.awaitUploads();
+        Backup backup = restorable.createBackup();
+        restorable.purgeRecords(purgeOffset);
+        awaitCollection();
+
+        restoreBackup(backup);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @ParameterizedTest(name = "beforeFinalization={0}")
+    @ValueSource(booleans = {false, true})
+    void restoredLogContinuesAfterUploadsThatExtendIt(boolean beforeFinalization) {
+        startCluster(UPLOADS, beforeFinalization);
+        produceRecords(20);
+        Backup backup = restorable.createBackup();
+        produceRecords(20);
+        restorable.awaitUploads();
+
+        restoreBackup(backup);
+        produceRecords(5);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @ParameterizedTest(name = "ignoresUploads={0}")
+    @ValueSource(booleans = {false, true})
+    void operatorChoosesIfBothSidesHaveUniqueRecords(boolean ignoresUploads) {
+        startCluster(UPLOADS, false);
+        produceRecords(20);
+        Backup backup = restorable.createBackup();
+        NavigableMap<Long, String> uploadedValues = uploadAbandonedRecords(20);
+        restorable.purgeRecords(20);
+        awaitCollection();
+
+        restorable.restoreBackup(backup);
+        awaitProblem("waits for a choice: its log ends at offset=20 and its uploads at offset=40");
+        restorable.forceElection(ignoresUploads);
+        restorable.awaitHealth();
+
+        if (!ignoresUploads) {
+            assertThat(restorable.getCluster().getCount("storage_quarantines_total"))
+                    .isPositive();
+            expectedValues.clear();
+            expectedValues.putAll(uploadedValues);
+        }
+        produceRecords(5);
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @Test
+    void logIsNotReplacedByUploadsThatHaveLostItsRecords() {
+        startCluster(UPLOADS, false);
+        produceRecords(20);
+        Backup backup = restorable.createBackup();
+        uploadAbandonedRecords(20);
+        restorable.getBucket().getObjects().keySet().removeIf(key -> key.matches(".*/0{19}-.*\\.data"));
+
+        restorable.restoreBackup(backup);
+        awaitProblem("the uploaded batches from offset=0 are lost");
+        restorable.forceElection(true);
+        restorable.awaitHealth();
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @ParameterizedTest(name = "beginsBeforeBackup={0}")
+    @ValueSource(booleans = {false, true})
+    void restoreCommitsNoPartOfTransaction(boolean beginsBeforeBackup) {
+        startCluster(UPLOADS, false);
+        produceRecords(1);
+        RestoreClient.Producer transfer = client.initProducer("transfer", 2);
+        if (beginsBeforeBackup) {
+            transfer.produceRecord();
+        }
+        Backup backup = restorable.createBackup();
+        transfer.produceRecord();
+        if (!beginsBeforeBackup) {
+            client.initProducer("other", 2).produceRecord();
+        }
+        transfer.produceRecord();
+        transfer.endTransaction(true);
+        restorable.waitUntil("an upload", () -> restorable.getPointer().endOffset() > 1);
+        awaitCollection();
+
+        restorable.restoreBackup(backup);
+        awaitProblem("inside a transaction");
+        restorable.forceElection(true);
+        restorable.awaitHealth();
+        client.initProducer("transfer", 2);
+        produceRecords(1);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    /** The abandoned history has uploaded the first records of a transaction that is open in the backup, and has committed it. */
+    @Test
+    void adoptedPrefixEndsBeforeOpenTransaction() {
+        startCluster(UPLOADS, false);
+        produceRecords(10);
+        RestoreClient.Producer transfer = client.initProducer("transfer", 2);
+        transfer.produceRecord();
+        client.initProducer("other", 2).produceRecord();
+        Backup backup = restorable.createBackup();
+        transfer.produceRecord();
+        transfer.endTransaction(true);
+        restorable.waitUntil("an upload", () -> restorable.getPointer().endOffset() == 11);
+        awaitCollection();
+
+        restoreBackup(backup);
+        restorable.claimBucket();
+        restorable.getCluster().getSimulation().runForMs(2_000);
+        client.initProducer("transfer", 2);
+        client.initProducer("other", 2);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    /** The uploads hold the offset gap of a forced election that the restored metadata lacks. */
+    @Test
+    void consumerPassesGapOfAbandonedHistory() {
+        startCluster(UPLOADS, false);
+        produceRecords(10);
+        Backup backup = restorable.createBackup();
+        restorable.getBucket().setStopped(true);
+        restorable.restoreBackup(backup);
+        restorable.forceElection(true);
+        restorable.awaitHealth();
+        restorable.getBucket().setStopped(false);
+        restorable.claimBucket();
+        produceRecords(10);
+        awaitCollection();
+        restorable.getBucket().setStopped(true);
+
+        restorable.restoreBackup(backup);
+        restorable.forceElection(false);
+        restorable.getBucket().setStopped(false);
+        restorable.awaitHealth();
+        produceRecords(10);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @Test
+    void leaderTakesEpochAboveThoseOfAbandonedUploads() {
+        startCluster(UPLOADS, false);
+        produceRecords(10);
+        Backup backup = restorable.createBackup();
+        restorable.shiftWallClocks(HOUR_MS);
+        restoreBackup(backup);
+        restorable.claimBucket();
+        produceRecords(10);
+        restorable.awaitUploads();
+        int abandonedEpoch = restorable.getState().epoch();
+        restorable.shiftWallClocks(-HOUR_MS);
+
+        restoreBackup(backup);
+        produceRecords(5);
+
+        assertThat(restorable.getState().epoch()).isGreaterThan(abandonedEpoch);
+        assertBothTiersHaveExpectedRecords();
+        restorable.recoverControllers();
+        restorable.awaitHealth();
+        produceRecords(1);
+    }
+
+    @ParameterizedTest(name = "beforeFinalization={0}")
+    @ValueSource(booleans = {false, true})
+    void uploadsResumeAfterRollbackOfAllDisks(boolean beforeFinalization) {
+        startCluster(DROPS, beforeFinalization);
+        produceRecords(30);
+        restorable.awaitUploads();
+        Backup backup = restorable.createBackup();
+        uploadAbandonedRecords(30);
+        awaitCollection();
+
+        restorable.rollBackDisks(backup);
+        restorable.awaitHealth();
+        produceRecords(40);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @Test
+    void restoredClusterStartsWithoutBucketIfUploadsAreIgnored() {
+        startCluster(DROPS, false);
+        produceRecords(30);
+        restorable.awaitUploads();
+        Backup backup = restorable.createBackup();
+        uploadAbandonedRecords(30);
+        awaitCollection();
+        restorable.getBucket().setStopped(true);
+
+        restorable.restoreBackup(backup);
+        awaitProblem("force-election events 0 --accept-data-loss --ignore-uploads");
+        restorable.forceElection(true);
+        restorable.awaitHealth();
+        produceRecords(5);
+        restorable.getBucket().setStopped(false);
+
+        assertThat(client.readRecords(0, true)).isEqualTo(expectedValues);
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    @Test
+    void uploadsCannotBeIgnoredBeforeFinalization() {
+        startCluster(UPLOADS, true);
+        restorable.getBucket().setStopped(true);
+        restorable.restoreBackup(restorable.createBackup());
+        awaitProblem("after `epochlog cluster finalize-upgrade`");
+        restorable.declareStopped();
+        List<ControllerReply> replies = new ArrayList<>();
+
+        restorable
+                .getCluster()
+                .sendRequest(
+                        0,
+                        new ControllerRequest.ForceElection(
+                                restorable.getPartitionId(), restorable.findLeaderId(), true),
+                        replies::add);
+        restorable.waitUntil("the reply", () -> !replies.isEmpty());
+
+        assertThat(replies.getFirst()).asString().contains("needs feature version 5");
+        restorable.executeRequest(() -> new ControllerRequest.FinalizeUpgrade());
+        restorable.forceElection(true);
+        restorable.awaitHealth();
+    }
+
+    private void startCluster(Map<String, String> topicSettings, boolean beforeFinalization) {
+        NodeSettings settings = NodeSettings.FIXED_LEADERS;
+        restorable = new RestorableCluster(
+                1,
+                new NodeSettings(
+                        settings.storage(),
+                        settings.replication(),
+                        settings.kafkaApi(),
+                        settings.controller()
+                                .withInitialFeatureVersion(
+                                        beforeFinalization ? FeatureVersion.V4 : FeatureVersion.LATEST),
+                        settings.raft()),
+                1,
+                topicSettings);
+        client = new RestoreClient(restorable);
+    }
+
+    private void produceRecords(int count) {
+        expectedValues.putAll(client.produceRecords(count));
+    }
+
+    private NavigableMap<Long, String> uploadAbandonedRecords(int count) {
+        NavigableMap<Long, String> values = client.produceRecords(count);
+        restorable.awaitUploads();
+        return values;
+    }
+
+    private void restoreBackup(Backup backup) {
+        restorable.restoreBackup(backup);
+        restorable.awaitHealth();
+    }
+
+    /** Leaves time for the removal of expired entries, and for the deletion of the earlier roots. */
+    private void awaitCollection() {
+        restorable.getCluster().getSimulation().runForMs(3_000);
+        restorable.awaitUploads();
+    }
+
+    private void awaitProblem(String text) {
+        restorable.waitUntil(text, () -> restorable.describeProblems().contains(text));
+        assertThat(restorable.getState().isEpochStarted()).isFalse();
+    }
+
+    private void assertBothTiersHaveExpectedRecords() {
+        restorable.claimBucket();
+        awaitCollection();
+        assertThat(client.readRecords(expectedValues.firstKey(), true)).isEqualTo(expectedValues);
+        restorable.alterSettings(DROPS);
+        restorable.waitUntil(
+                "the drops",
+                () -> restorable.getLeaderLog().getLogStartOffset()
+                        == restorable.getLeaderLog().getLogEndOffset());
+        awaitCollection();
+        assertThat(client.readRecords(expectedValues.firstKey(), true)).isEqualTo(expectedValues);
+        assertThat(restorable.describeProblems()).isEmpty();
+    }
+}
