@@ -126,8 +126,11 @@ public final class ForceElectionCommand implements Runnable {
             int electedId =
                     brokerId == null && leader != null && topic.mayAwaitBucket(index) ? leader.brokerId() : candidateId;
             try {
-                cluster.executeRequest(new OperatorRequest.ForceElection(
-                        new PartitionId(topic.id(), index), electedId, ignoresUploads));
+                PartitionId partitionId = new PartitionId(topic.id(), index);
+                cluster.executeRequest(
+                        ignoresUploads
+                                ? new OperatorRequest.ForceElectionIgnoringUploads(partitionId, electedId)
+                                : new OperatorRequest.ForceElection(partitionId, electedId));
             } catch (CommandException e) {
                 if (cluster.isDeleted(topic)) {
                     throw e;

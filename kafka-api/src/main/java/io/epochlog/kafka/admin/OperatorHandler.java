@@ -99,9 +99,10 @@ public final class OperatorHandler implements RequestDecoder {
                 forwardRequest(new ControllerRequest.DeclareLost(broker), exchange, callback);
             case OperatorRequest.DeclareStopped(BrokerIncarnation successor) ->
                 forwardRequest(new ControllerRequest.DeclareStopped(successor), exchange, callback);
-            case OperatorRequest.ForceElection(PartitionId partitionId, int brokerId, boolean ignoresUploads) ->
-                forwardRequest(
-                        new ControllerRequest.ForceElection(partitionId, brokerId, ignoresUploads), exchange, callback);
+            case OperatorRequest.ForceElection(PartitionId partitionId, int brokerId) ->
+                forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId), exchange, callback);
+            case OperatorRequest.ForceElectionIgnoringUploads(PartitionId partitionId, int brokerId) ->
+                forwardRequest(new ControllerRequest.ForceElection(partitionId, brokerId, true), exchange, callback);
             case OperatorRequest.SetDraining(int brokerId, boolean draining) ->
                 forwardRequest(new ControllerRequest.SetDraining(brokerId, draining), exchange, callback);
             case OperatorRequest.Decommission(int brokerId) ->

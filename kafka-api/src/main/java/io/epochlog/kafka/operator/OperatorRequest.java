@@ -3,7 +3,6 @@ package io.epochlog.kafka.operator;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.Assignment;
-import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.List;
@@ -48,12 +47,11 @@ public sealed interface OperatorRequest {
 
     /** R9; a {@code brokerId} of -1 selects the live replica with the highest position. Answered with {@code Success}. */
     @WireTag(6)
-    record ForceElection(
-            PartitionId partitionId, int brokerId, @Since(5) boolean ignoresUploads) implements OperatorRequest {
-        public ForceElection(PartitionId partitionId, int brokerId) {
-            this(partitionId, brokerId, false);
-        }
-    }
+    record ForceElection(PartitionId partitionId, int brokerId) implements OperatorRequest {}
+
+    /** S19: like {@link ForceElection}, but the elected log prevails over the uploaded records that it lacks. */
+    @WireTag(702)
+    record ForceElectionIgnoringUploads(PartitionId partitionId, int brokerId) implements OperatorRequest {}
 
     /** Answered with {@code TopicGaps}. {@code TopicState} omits the gaps, so that 0.1.0's command line can read it. */
     @WireTag(120)

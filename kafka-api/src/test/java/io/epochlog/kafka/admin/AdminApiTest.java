@@ -233,6 +233,7 @@ class AdminApiTest {
                 .containsExactly(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION);
         assertThat(client.callOperator(new OperatorRequest.ForceElection(partitionId, 2)))
                 .isEqualTo(new OperatorResponse.Success());
+        client.callOperator(new OperatorRequest.ForceElectionIgnoringUploads(partitionId, 2));
         client.callOperator(new OperatorRequest.DeclareLost(ApiController.getIdentity(3)));
         assertThat(cluster.controller.requests)
                 .filteredOn(request -> !(request instanceof ControllerRequest.RefreshMetadata))
@@ -240,6 +241,7 @@ class AdminApiTest {
                         new ControllerRequest.ElectPreferredLeader(partitionId),
                         new ControllerRequest.ForceElection(partitionId, -1),
                         new ControllerRequest.ForceElection(partitionId, 2),
+                        new ControllerRequest.ForceElection(partitionId, 2, true),
                         new ControllerRequest.DeclareLost(ApiController.getIdentity(3)));
     }
 
