@@ -76,9 +76,13 @@ record RecordIdentity(
         return FIRST_RESTORE_PRODUCER_ID | (ByteBuffer.wrap(digest.digest()).getLong() >>> 2);
     }
 
+    int getProducerEpoch() {
+        return (int) (producerPosition >> Integer.SIZE);
+    }
+
     /** Returns the lowest producer position of the next producer epoch. */
     long getNextEpochPosition() {
-        return ((producerPosition >> Integer.SIZE) + 1) << Integer.SIZE;
+        return (getProducerEpoch() + 1L) << Integer.SIZE;
     }
 
     private static long computeKeyHash(Record record) {

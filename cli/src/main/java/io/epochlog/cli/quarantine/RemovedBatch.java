@@ -25,9 +25,11 @@ record RemovedBatch(
         long restoreProducerId,
         List<RecordIdentity> identities,
         Outcome outcome) {
-    /** How the batch's transaction ended, as far as its file shows. A batch outside a transaction is committed. */
+    /** How the batch's transaction ended. A batch outside a transaction is committed. */
     enum Outcome {
         COMMITTED,
+        /** See {@link LaterMarkers}. */
+        PROBABLY_COMMITTED,
         ABORTED,
         UNKNOWN
     }

@@ -1,6 +1,7 @@
 package io.epochlog.cli.quarantine;
 
 import io.epochlog.cli.operator.RestoreTarget;
+import io.epochlog.cli.quarantine.RemovedBatch.Outcome;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
@@ -20,6 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +33,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * were never acknowledged, and that their producer has therefore sent again.
  */
 final class RestorePlan {
+    /** Stands for a record that was written after the election, or restored from a file that is not available now. */
+    private static final LogPosition LATEST_POSITION = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
+
     private final PartitionQuarantine quarantine;
     private final RestoreTarget target;
 
@@ -45,8 +51,16 @@ final class RestorePlan {
     private final Map<LogPosition, List<RecordCopies>> copiesByPosition = new HashMap<>();
     private final RetryIndex retries = new RetryIndex();
 
-    /** The hashes of the removed records' keys that producers have written since the first divergence, on a compacted topic. */
-    private final Set<Long> rewrittenKeyHashes = new HashSet<>();
+    /**
+     * On a compacted topic, by the hash of a removed record's key, the original position of that key's newest record since the first
+     * divergence.
+     */
+    private final Map<Long, LogPosition> newestPositionsByKeyHash = new HashMap<>();
+
+    /** By restore producer ID, the position of the original batch, or of its first copy that a file holds. */
+    private final Map<Long, LogPosition> originalPositions = new HashMap<>();
+
+    private final List<String> problems = new ArrayList<>();
 
     /** The offset from which the scan has found every record. Compaction may have removed a retry below it. */
     private long compactedEndOffset;
@@ -60,10 +74,10 @@ final class RestorePlan {
         RETRIED,
         /** An operator had deleted it before the election. */
         DELETED,
-        /** Its transaction was aborted, or no file holds its commit marker. */
+        /** Its transaction was aborted, or has no marker in a file or in the log. */
         UNCOMMITTED,
         /**
-         * No forced election removed it, a second copy may have been deleted or compacted, it would supersede a newer record of its
+         * No forced election removed it, only the log has a commit marker for it, a second copy may have been deleted or compacted, it would supersede a newer record of its
          * key, an equal record was restored from a file that is not available, or an earlier run restored only later records of its batch.
          */
         UNCERTAIN
@@ -75,9 +89,10 @@ final class RestorePlan {
         this.target = target;
         // An aborted batch is no copy of an equal committed one, so it is not compared.
         List<RemovedBatch> batches = new ArrayList<>();
-        for (RemovedBatch batch : quarantine.listBatches()) {
-            if (batch.outcome() == RemovedBatch.Outcome.COMMITTED) {
+        for (RemovedBatch batch : resolveOutcomes(quarantine.listBatches())) {
+            if (batch.outcome() == Outcome.COMMITTED || batch.outcome() == Outcome.PROBABLY_COMMITTED) {
                 batches.add(batch);
+                originalPositions.putIfAbsent(batch.restoreProducerId(), batch.position());
             } else {
                 recordCounts.merge(Status.UNCOMMITTED, (long) batch.recordCount(), Long::sum);
             }
@@ -98,6 +113,11 @@ final class RestorePlan {
 
     long countRecords(Status status) {
         return recordCounts.getOrDefault(status, 0L);
+    }
+
+    /** Returns why records may be missing although the plan does not count them as such. */
+    List<String> getProblems() {
+        return problems;
     }
 
     /** Appends in the original order. Each run of batches from one file takes one pass over that file. */
@@ -127,6 +147,39 @@ final class RestorePlan {
         }
     }
 
+    private List<RemovedBatch> resolveOutcomes(List<RemovedBatch> batches) {
+        List<RemovedBatch> batchesWithoutMarker = batches.stream()
+                .filter(batch -> batch.outcome() == Outcome.UNKNOWN)
+                .toList();
+        LaterMarkers markers = new LaterMarkers(batchesWithoutMarker);
+        visitLog(batchesWithoutMarker, (batch, _) -> markers.addLogBatch(batch));
+        batchesWithoutMarker.stream()
+                .filter(batch -> markers.getOutcome(batch.position()) == Outcome.UNKNOWN)
+                .map(RemovedBatch::producerId)
+                .distinct()
+                .forEach(producerId -> problems.add("removed records of producerId=" + producerId
+                        + " have no marker: their transaction has not ended yet, or its marker is lost"));
+        return batches.stream()
+                .map(batch -> batch.outcome() == Outcome.UNKNOWN
+                        ? batch.withDivergenceAndOutcome(batch.divergenceOffset(), markers.getOutcome(batch.position()))
+                        : batch)
+                .toList();
+    }
+
+    /** Passes each batch of the log from the first divergence of {@code batches}, with the end offset of the previous one. */
+    private void visitLog(List<RemovedBatch> batches, ObjLongConsumer<RecordBatch> visitor) {
+        ReplicaState log = quarantine.getLeaderLog();
+        long offset = Math.max(
+                log.logStartOffset(),
+                batches.stream().mapToLong(RemovedBatch::divergenceOffset).reduce(log.logEndOffset(), Math::min));
+        while (quarantine.getGaps().skipForward(offset) < log.logEndOffset()) {
+            for (RecordBatch batch : target.fetchBatches(offset).batches()) {
+                visitor.accept(batch, offset);
+                offset = batch.nextOffset();
+            }
+        }
+    }
+
     private void scanLog(List<RemovedBatch> batches, boolean compacted) {
         Set<Long> producerIds =
                 batches.stream().map(RemovedBatch::restoreProducerId).collect(Collectors.toSet());
@@ -140,36 +193,31 @@ final class RestorePlan {
                 .flatMap(batch -> batch.identities().stream())
                 .map(RecordIdentity::keyHash)
                 .collect(Collectors.toSet());
-        ReplicaState log = quarantine.getLeaderLog();
-        long offset = Math.max(
-                log.logStartOffset(),
-                batches.stream().mapToLong(RemovedBatch::divergenceOffset).reduce(log.logEndOffset(), Math::min));
-        while (quarantine.getGaps().skipForward(offset) < log.logEndOffset()) {
-            for (RecordBatch batch : target.fetchBatches(offset).batches()) {
-                if (producerIds.contains(batch.producerId())) {
-                    restoredRecordsByProducerId
-                            .computeIfAbsent(batch.producerId(), _ -> new ArrayList<>())
-                            .addAll(RecordIdentity.listIdentities(batch));
-                } else if (RecordIdentity.isRestoreProducerId(batch.producerId())) {
-                    RecordIdentity.listIdentities(batch).stream()
-                            .map(RecordIdentity::contentHash)
-                            .filter(contentHashes::contains)
-                            .forEach(unattributedContentHashes::add);
-                } else if (batch.hasProducerId() && originalProducerIds.contains(batch.producerId())) {
-                    RecordIdentity.listIdentities(batch).stream()
-                            .filter(identity -> contentHashes.contains(identity.contentHash()))
-                            .forEach(retries::addRecord);
-                }
-                if (compacted && !RecordIdentity.isRestoreProducerId(batch.producerId())) {
-                    RecordIdentity.listIdentities(batch).stream()
-                            .map(RecordIdentity::keyHash)
-                            .filter(keyHashes::contains)
-                            .forEach(rewrittenKeyHashes::add);
-                }
-                recordCompactedOffsets(offset, batch);
-                offset = batch.nextOffset();
+        visitLog(batches, (batch, offset) -> {
+            if (producerIds.contains(batch.producerId())) {
+                restoredRecordsByProducerId
+                        .computeIfAbsent(batch.producerId(), _ -> new ArrayList<>())
+                        .addAll(RecordIdentity.listIdentities(batch));
+            } else if (RecordIdentity.isRestoreProducerId(batch.producerId())) {
+                RecordIdentity.listIdentities(batch).stream()
+                        .map(RecordIdentity::contentHash)
+                        .filter(contentHashes::contains)
+                        .forEach(unattributedContentHashes::add);
+            } else if (batch.hasProducerId() && originalProducerIds.contains(batch.producerId())) {
+                RecordIdentity.listIdentities(batch).stream()
+                        .filter(identity -> contentHashes.contains(identity.contentHash()))
+                        .forEach(retries::addRecord);
             }
-        }
+            if (compacted && !batch.isControlBatch()) {
+                LogPosition position = originalPositions.getOrDefault(batch.producerId(), LATEST_POSITION);
+                RecordIdentity.listIdentities(batch).stream()
+                        .map(RecordIdentity::keyHash)
+                        .filter(keyHashes::contains)
+                        .forEach(keyHash -> newestPositionsByKeyHash.merge(
+                                keyHash, position, BinaryOperator.maxBy(Comparator.naturalOrder())));
+            }
+            recordCompactedOffsets(offset, batch);
+        });
     }
 
     /** {@code batch} is the first that the log returned from {@code offset} on. */
@@ -231,6 +279,7 @@ final class RestorePlan {
 
     private boolean isUncertain(RemovedBatch batch) {
         return quarantine.findGap(batch.position()) == null
+                || batch.outcome() == Outcome.PROBABLY_COMMITTED
                 || Math.max(quarantine.getLeaderLog().logStartOffset(), compactedEndOffset)
                         > quarantine.getGaps().skipForward(batch.divergenceOffset());
     }
@@ -249,8 +298,12 @@ final class RestorePlan {
             boolean mayBeRestored = batch.producerId() >= 0
                     && unattributedContentHashes.contains(
                             batch.identities().get(index).contentHash());
-            boolean maySupersedeNewerRecord =
-                    rewrittenKeyHashes.contains(batch.identities().get(index).keyHash());
+            LogPosition newestPosition =
+                    newestPositionsByKeyHash.get(batch.identities().get(index).keyHash());
+            boolean maySupersedeNewerRecord = newestPosition != null
+                    && newestPosition.compareTo(
+                                    Objects.requireNonNull(originalPositions.get(batch.restoreProducerId())))
+                            > 0;
             Status status;
             if (isDeleted(batch, index)) {
                 status = Status.DELETED;

@@ -415,6 +415,69 @@ final class RestorePlanTest {
     }
 
     @Test
+    void needsConsentIfOnlyTheLogHasTheCommitMarker() throws IOException {
+        log.add(createMarker(GAP_END, true));
+        QuarantineFile file = createFile(createTransactionalBatch(3, 0, "credit"));
+
+        assertThat(restoreRecords(file).countRecords(RestorePlan.Status.UNCERTAIN))
+                .isEqualTo(1);
+        new RestorePlan(readQuarantine(file), target, compacted, true).appendMissingRecords();
+        assertThat(listValues()).containsOnlyOnce("credit");
+        assertThat(restoreRecords(file).countRecords(RestorePlan.Status.RESTORED))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void commitOfNextTransactionDoesNotRestoreAbortedOne() {
+        log.addAll(List.of(
+                createMarker(GAP_END, false),
+                createTransactionalBatch(GAP_END + 1, 0, "next"),
+                createMarker(GAP_END + 2, true)));
+
+        RestorePlan plan = new RestorePlan(
+                readQuarantine(createFile(createTransactionalBatch(3, 0, "aborted"))), target, compacted, true);
+
+        assertThat(plan.countRecords(RestorePlan.Status.UNCOMMITTED)).isEqualTo(1);
+        assertThat(plan.getProblems()).isEmpty();
+    }
+
+    @Test
+    void reportsTransactionWithoutMarkerInItsProducerEpoch() {
+        log.add(createMarker(GAP_END, true));
+
+        RestorePlan plan = new RestorePlan(
+                readQuarantine(createFile(createTransactionalBatch(3, 1, "open"))), target, compacted, true);
+
+        assertThat(plan.countRecords(RestorePlan.Status.UNCOMMITTED)).isEqualTo(1);
+        assertThat(plan.getProblems()).singleElement().asString().contains("producerId=7 have no marker");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordThatWouldSupersedeRestoredNewerValueIsUncertain(boolean isFirstFileAvailable) throws IOException {
+        compacted = true;
+        QuarantineFile newerFile = createFile(createBatch(1, 4, 0, 5, "a=2"));
+        QuarantineFile olderFile = createFile(createBatch(1, 3, 0, 3, "a=1"));
+        restoreRecords(newerFile);
+
+        RestorePlan plan = isFirstFileAvailable ? restoreRecords(newerFile, olderFile) : restoreRecords(olderFile);
+
+        assertThat(listValues()).containsExactly("a=2");
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(1);
+    }
+
+    @Test
+    void interruptedRestoreContinuesWithNewerValueOfRestoredKey() throws IOException {
+        compacted = true;
+        QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "a=1"), createBatch(1, 4, 0, 4, "a=2"));
+        remainingAppendCount = 1;
+        assertThatThrownBy(() -> restoreRecords(file)).hasMessage("the response was lost");
+
+        restoreRecords(file);
+        assertThat(listValues()).containsExactly("a=1", "a=2");
+    }
+
+    @Test
     void commitMarkerAfterMissingBatchRestoresNothingBeforeIt() throws IOException {
         restoreRecords(createFile(
                 createTransactionalBatch(3, 0, "aborted"),

@@ -1,0 +1,53 @@
+package io.epochlog.cli.quarantine;
+
+import io.epochlog.cli.quarantine.RemovedBatch.Outcome;
+import io.epochlog.metadata.LogPosition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Finds in the log the outcomes of removed batches that have no marker in any file. A commit is acknowledged before its markers, so
+ * the leader after a forced election can get them. Several transactions can share a producer epoch, so such a marker can also belong to
+ * a later one, if the batch's own marker is lost.
+ */
+final class LaterMarkers {
+    private final Map<Long, List<RemovedBatch>> pendingBatchesByProducerId = new HashMap<>();
+    private final Map<LogPosition, Outcome> outcomesByPosition = new HashMap<>();
+
+    LaterMarkers(List<RemovedBatch> batchesWithoutMarker) {
+        batchesWithoutMarker.forEach(batch -> pendingBatchesByProducerId
+                .computeIfAbsent(batch.producerId(), _ -> new ArrayList<>())
+                .add(batch));
+    }
+
+    /** Takes the log's batches in order. */
+    void addLogBatch(RecordBatch logBatch) {
+        List<RemovedBatch> pendingBatches = pendingBatchesByProducerId.get(logBatch.producerId());
+        if (pendingBatches != null) {
+            pendingBatches.removeIf(batch -> logBatch.baseOffset() >= batch.divergenceOffset()
+                    && logBatch.producerEpoch() == batch.identities().getFirst().getProducerEpoch()
+                    && applyLogBatch(batch.position(), logBatch));
+        }
+    }
+
+    Outcome getOutcome(LogPosition position) {
+        return outcomesByPosition.getOrDefault(position, Outcome.UNKNOWN);
+    }
+
+    /**
+     * Returns whether the outcome is final. An abort is final only at the producer's next records, since it can also end an
+     * earlier transaction that lost its marker.
+     */
+    private boolean applyLogBatch(LogPosition position, RecordBatch logBatch) {
+        if (!logBatch.isControlBatch()) {
+            return outcomesByPosition.containsKey(position);
+        }
+        boolean committed = ControlRecordType.parse(logBatch.iterator().next().key()) == ControlRecordType.COMMIT;
+        outcomesByPosition.put(position, committed ? Outcome.PROBABLY_COMMITTED : Outcome.ABORTED);
+        return committed;
+    }
+}
