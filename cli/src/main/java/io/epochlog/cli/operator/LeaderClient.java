@@ -6,9 +6,11 @@ import io.epochlog.launcher.Polling;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.storage.record.BatchHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
@@ -24,6 +26,7 @@ import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Fetches and appends whole batches with their producer fields, which the stock clients hide. Follows leader changes. */
 public final class LeaderClient implements RestoreTarget {
@@ -76,7 +79,8 @@ public final class LeaderClient implements RestoreTarget {
     }
 
     @Override
-    public void appendBatch(MemoryRecords batch) {
+    public OptionalLong appendBatch(MemoryRecords batch, long expectedOffset) {
+        BatchHeader.assignPosition(batch.buffer(), 0, expectedOffset, RecordBatch.NO_PARTITION_LEADER_EPOCH);
         ProduceRequestData request =
                 new ProduceRequestData().setAcks((short) -1).setTimeoutMs((int) timeout.toMillis());
         request.topicData()
@@ -85,7 +89,7 @@ public final class LeaderClient implements RestoreTarget {
                         .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
                                 .setIndex(partitionIndex)
                                 .setRecords(batch))));
-        sendWithRetries(request, response -> {
+        return sendWithRetries(request, response -> {
             var partition = ((ProduceResponseData) response)
                     .responses()
                     .iterator()
@@ -93,10 +97,13 @@ public final class LeaderClient implements RestoreTarget {
                     .partitionResponses()
                     .getFirst();
             Errors error = Errors.forCode(partition.errorCode());
+            if (error == Errors.OFFSET_OUT_OF_RANGE) {
+                return OptionalLong.empty();
+            }
             if (error != Errors.NONE && error != Errors.DUPLICATE_SEQUENCE_NUMBER) {
                 throw error.exception(partition.errorMessage());
             }
-            return partition;
+            return OptionalLong.of(partition.baseOffset());
         });
     }
 

@@ -1,11 +1,13 @@
 package io.epochlog.cli.quarantine;
 
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.operator.RestoreTarget;
 import io.epochlog.cli.quarantine.RemovedBatch.Outcome;
 import io.epochlog.kafka.operator.ReplicaState;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.OffsetGap;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,23 +20,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.BinaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which removed records of one partition the log needs, and appends those. Quarantined files also hold records that
  * were never acknowledged, and that their producer has therefore sent again.
  */
 final class RestorePlan {
-    /** Stands for a record that was written after the election, or restored from a file that is not available now. */
-    private static final LogPosition LATEST_POSITION = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
+    /** Each attempt takes a round trip, so this bounds the wait for a pause in the producers' writes to a few seconds. */
+    private static final int MAX_APPEND_ATTEMPT_COUNT = 1_000;
 
     private final PartitionQuarantine quarantine;
     private final RestoreTarget target;
@@ -51,14 +55,11 @@ final class RestorePlan {
     private final Map<LogPosition, List<RecordCopies>> copiesByPosition = new HashMap<>();
     private final RetryIndex retries = new RetryIndex();
 
-    /**
-     * On a compacted topic, by the hash of a removed record's key, the original position of that key's newest record since the first
-     * divergence.
-     */
-    private final Map<Long, LogPosition> newestPositionsByKeyHash = new HashMap<>();
+    /** Null if records may supersede newer ones, because the topic is not compacted or the operator has consented. */
+    private final @Nullable NewerKeys newerKeys;
 
-    /** By restore producer ID, the position of the original batch, or of its first copy that a file holds. */
-    private final Map<Long, LogPosition> originalPositions = new HashMap<>();
+    /** The offset up to which {@link #newerKeys} knows the log. */
+    private long scannedEndOffset;
 
     private final List<String> problems = new ArrayList<>();
 
@@ -92,12 +93,12 @@ final class RestorePlan {
         for (RemovedBatch batch : resolveOutcomes(quarantine.listBatches())) {
             if (batch.outcome() == Outcome.COMMITTED || batch.outcome() == Outcome.PROBABLY_COMMITTED) {
                 batches.add(batch);
-                originalPositions.putIfAbsent(batch.restoreProducerId(), batch.position());
             } else {
                 recordCounts.merge(Status.UNCOMMITTED, (long) batch.recordCount(), Long::sum);
             }
         }
-        scanLog(batches, compacted);
+        newerKeys = compacted && !includesUncertain ? new NewerKeys(batches) : null;
+        scanLog(batches);
         // Producers' batches newest first, so that a retry is known before its original. Batches that a further
         // election
         // removed after their restore come last, because their positions do not show the original order.
@@ -130,19 +131,55 @@ final class RestorePlan {
                 if (next != null
                         && next.position().equals(RemovedBatch.readPosition(bytes))
                         && next.restoreProducerId() == RecordIdentity.deriveRestoreProducerId(bytes)) {
-                    int firstSequence = restoredRecordsByProducerId
-                            .getOrDefault(next.restoreProducerId(), List.of())
-                            .size();
-                    target.appendBatch(RestoredBatches.createBatch(
-                            bytes,
-                            Objects.requireNonNull(missingRecords.get(next)),
-                            next.restoreProducerId(),
-                            firstSequence));
+                    appendBatch(next, bytes);
                     remainingBatches.removeFirst();
                 }
             });
             if (first.equals(remainingBatches.peekFirst())) {
                 throw new IOException(first.file().getLocation() + " no longer holds the batch at " + first.position());
+            }
+        }
+    }
+
+    /** A producer can write one of the batch's keys at any time, so the leader appends it only directly after the scanned records. */
+    private void appendBatch(RemovedBatch batch, ByteBuffer bytes) {
+        BitSet indexes = Objects.requireNonNull(missingRecords.get(batch));
+        int firstSequence = restoredRecordsByProducerId
+                .getOrDefault(batch.restoreProducerId(), List.of())
+                .size();
+        for (int attempt = 0; attempt < MAX_APPEND_ATTEMPT_COUNT; attempt++) {
+            omitSupersededRecords(batch, indexes);
+            if (indexes.isEmpty()) {
+                return;
+            }
+            MemoryRecords records =
+                    RestoredBatches.createBatch(bytes, indexes, batch.restoreProducerId(), firstSequence);
+            OptionalLong baseOffset =
+                    target.appendBatch(records, newerKeys == null ? RestoreTarget.ANY_OFFSET : scannedEndOffset);
+            if (baseOffset.isPresent()) {
+                // Another offset is that of an earlier copy, and the next attempt then finds the records after the
+                // scanned ones.
+                if (baseOffset.getAsLong() == scannedEndOffset) {
+                    scannedEndOffset += indexes.cardinality();
+                }
+                return;
+            }
+            for (RecordBatch logBatch : target.fetchBatches(scannedEndOffset).batches()) {
+                Objects.requireNonNull(newerKeys).addLogBatch(logBatch);
+                scannedEndOffset = logBatch.nextOffset();
+            }
+        }
+        throw new CommandException(
+                "producers wrote to this compacted partition during each of attemptCount=" + MAX_APPEND_ATTEMPT_COUNT
+                        + " appends, so a restored record could supersede a newer one; pause them, and run the command again");
+    }
+
+    private void omitSupersededRecords(RemovedBatch batch, BitSet indexes) {
+        for (int index : indexes.stream().toArray()) {
+            if (newerKeys != null && newerKeys.hasNewerRecord(batch, index)) {
+                indexes.clear(index);
+                recordCounts.merge(Status.MISSING, -1L, Long::sum);
+                recordCounts.merge(Status.UNCERTAIN, 1L, Long::sum);
             }
         }
     }
@@ -178,9 +215,10 @@ final class RestorePlan {
                 offset = batch.nextOffset();
             }
         }
+        scannedEndOffset = quarantine.getGaps().skipForward(offset);
     }
 
-    private void scanLog(List<RemovedBatch> batches, boolean compacted) {
+    private void scanLog(List<RemovedBatch> batches) {
         Set<Long> producerIds =
                 batches.stream().map(RemovedBatch::restoreProducerId).collect(Collectors.toSet());
         Set<Long> originalProducerIds =
@@ -188,10 +226,6 @@ final class RestorePlan {
         Set<UUID> contentHashes = batches.stream()
                 .flatMap(batch -> batch.identities().stream())
                 .map(RecordIdentity::contentHash)
-                .collect(Collectors.toSet());
-        Set<Long> keyHashes = batches.stream()
-                .flatMap(batch -> batch.identities().stream())
-                .map(RecordIdentity::keyHash)
                 .collect(Collectors.toSet());
         visitLog(batches, (batch, offset) -> {
             if (producerIds.contains(batch.producerId())) {
@@ -208,13 +242,8 @@ final class RestorePlan {
                         .filter(identity -> contentHashes.contains(identity.contentHash()))
                         .forEach(retries::addRecord);
             }
-            if (compacted && !batch.isControlBatch()) {
-                LogPosition position = originalPositions.getOrDefault(batch.producerId(), LATEST_POSITION);
-                RecordIdentity.listIdentities(batch).stream()
-                        .map(RecordIdentity::keyHash)
-                        .filter(keyHashes::contains)
-                        .forEach(keyHash -> newestPositionsByKeyHash.merge(
-                                keyHash, position, BinaryOperator.maxBy(Comparator.naturalOrder())));
+            if (newerKeys != null) {
+                newerKeys.addLogBatch(batch);
             }
             recordCompactedOffsets(offset, batch);
         });
@@ -298,12 +327,7 @@ final class RestorePlan {
             boolean mayBeRestored = batch.producerId() >= 0
                     && unattributedContentHashes.contains(
                             batch.identities().get(index).contentHash());
-            LogPosition newestPosition =
-                    newestPositionsByKeyHash.get(batch.identities().get(index).keyHash());
-            boolean maySupersedeNewerRecord = newestPosition != null
-                    && newestPosition.compareTo(
-                                    Objects.requireNonNull(originalPositions.get(batch.restoreProducerId())))
-                            > 0;
+            boolean maySupersedeNewerRecord = newerKeys != null && newerKeys.hasNewerRecord(batch, index);
             Status status;
             if (isDeleted(batch, index)) {
                 status = Status.DELETED;

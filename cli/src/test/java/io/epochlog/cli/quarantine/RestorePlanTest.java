@@ -18,7 +18,10 @@ import io.epochlog.storage.record.TransactionBatches;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -52,6 +55,8 @@ final class RestorePlanTest {
     private long deletedOffset;
     private long logStartOffset;
     private int remainingAppendCount = Integer.MAX_VALUE;
+    /** A producer writes the next of these just before each append. */
+    private Iterator<String> concurrentValues = Collections.emptyIterator();
 
     /** Does not deduplicate, so that a plan which appends a batch twice fails the test. */
     private final RestoreTarget target = new RestoreTarget() {
@@ -64,13 +69,21 @@ final class RestorePlanTest {
         }
 
         @Override
-        public void appendBatch(MemoryRecords batch) {
+        public OptionalLong appendBatch(MemoryRecords batch, long expectedOffset) {
+            if (concurrentValues.hasNext()) {
+                log.add(createBatch(5, Math.max(GAP_END, getLogEndOffset()), -1, -1, concurrentValues.next()));
+            }
+            long baseOffset = Math.max(GAP_END, getLogEndOffset());
+            if (expectedOffset != ANY_OFFSET && expectedOffset != baseOffset) {
+                return OptionalLong.empty();
+            }
             ByteBuffer bytes = batch.buffer();
-            BatchHeader.assignPosition(bytes, 0, Math.max(GAP_END, getLogEndOffset()), 5);
+            BatchHeader.assignPosition(bytes, 0, baseOffset, 5);
             log.add(bytes);
             if (--remainingAppendCount == 0) {
                 throw new CommandException("the response was lost");
             }
+            return OptionalLong.of(baseOffset);
         }
     };
 
@@ -511,6 +524,29 @@ final class RestorePlanTest {
 
         assertThat(listValues()).containsExactly("a=2", "b=1");
         assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(1);
+    }
+
+    @Test
+    void recordWhoseKeyIsWrittenDuringTheRestoreIsUncertain() throws IOException {
+        compacted = true;
+        concurrentValues = List.of("a=2", "c=2").iterator();
+
+        RestorePlan plan = restoreRecords(createFile(
+                createBatch(1, 3, 0, 3, "a=1", "b=1"), createBatch(1, 5, 0, 5, "c=1"), createBatch(1, 6, 0, 6, "d=1")));
+
+        assertThat(listValues()).containsExactly("a=2", "c=2", "b=1", "d=1");
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isEqualTo(2);
+        assertThat(plan.countRecords(RestorePlan.Status.MISSING)).isEqualTo(2);
+    }
+
+    @Test
+    void failsIfProducersOfCompactedTopicNeverPause() {
+        compacted = true;
+        concurrentValues = Stream.generate(() -> "z=2").iterator();
+
+        assertThatThrownBy(() -> restoreRecords(createFile(createBatch(1, 3, 0, 3, "a=1"))))
+                .hasMessageContaining("pause them");
+        assertThat(listValues()).doesNotContain("a=1");
     }
 
     @Test

@@ -100,7 +100,9 @@ final class BatchValidator {
                     "a producer cannot set the control, log append time, delete horizon or unused flags, but flags=0x"
                             + Integer.toHexString(flags));
         }
-        if (BatchHeader.getBaseOffset(batch, batch.position()) != 0) {
+        // A restored batch can state the offset that it must get.
+        if (BatchHeader.getBaseOffset(batch, batch.position()) != 0
+                && !ProducerIdTags.isRestoreId(BatchHeader.getProducerId(batch, batch.position()))) {
             throw new InvalidBatchException(
                     "baseOffset=" + BatchHeader.getBaseOffset(batch, batch.position()) + " must be 0");
         }

@@ -72,6 +72,8 @@ public final class ProduceErrors {
             case MISSING_KEY ->
                 new ApiError(
                         Errors.INVALID_RECORD, "a topic with cleanup.policy=compact takes no record without a key");
+            case OFFSET_MISMATCH ->
+                new ApiError(Errors.OFFSET_OUT_OF_RANGE, "the log does not end at the batch's baseOffset");
             case TIMESTAMP_AHEAD -> new ApiError(Errors.INVALID_TIMESTAMP, "a record's timestamp is too far ahead");
             // OUT_OF_ORDER_SEQUENCE_NUMBER would stop a librdkafka producer for good.
             case CONFLICT ->

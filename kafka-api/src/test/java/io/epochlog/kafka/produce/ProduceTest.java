@@ -92,6 +92,7 @@ class ProduceTest {
                 "MISSING_KEY",
                 "TIMESTAMP_BEHIND",
                 "RECORD_TOO_LARGE",
+                "OFFSET_MISMATCH",
                 "CONFLICT",
                 "NO_TRANSACTION",
                 "UNKNOWN_PRODUCER"
@@ -99,6 +100,24 @@ class ProduceTest {
             mode = EnumSource.Mode.EXCLUDE)
     void mapsTransientStatusToUnchangedRetry(AppendResult.Status status) {
         assertThat(ProduceErrors.convertStatus(status).error()).isIn(RETRIED_UNCHANGED);
+    }
+
+    @Test
+    void appendsRestoredBatchOnlyAtItsBaseOffset() {
+        client.produceRecords(topic, 0, 0, 2, 10);
+
+        assertError(client.produceBatch(topic, 0, createBatchAt(1, 1L << 62)), Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(client.produceBatch(topic, 0, createBatchAt(2, 1L << 62)).baseOffset())
+                .isEqualTo(2);
+        assertThat(client.produceBatch(topic, 0, createBatchAt(2, 1L << 62)).baseOffset())
+                .as("a retry")
+                .isEqualTo(2);
+        assertError(client.produceBatch(topic, 0, createBatchAt(3, 77)), Errors.INVALID_RECORD);
+    }
+
+    private static MemoryRecords createBatchAt(long baseOffset, long producerId) {
+        return MemoryRecords.withIdempotentRecords(
+                baseOffset, Compression.NONE, producerId, (short) 0, 0, -1, new SimpleRecord(1, new byte[10]));
     }
 
     @Test

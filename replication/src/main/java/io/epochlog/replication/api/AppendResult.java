@@ -37,6 +37,8 @@ public record AppendResult(Status status, long baseOffset, boolean sequenceReuse
         TIMESTAMP_BEHIND,
         /** Like {@code TOO_LARGE}, for the decompressed size of one record. */
         RECORD_TOO_LARGE,
+        /** Refused before appending: the batch repeats no earlier one, and has a base offset other than 0 and the next one. */
+        OFFSET_MISMATCH,
         /** Refused before appending: the log may or may not hold the batch's records. */
         CONFLICT,
         /** Refused before appending: the producer has no ongoing transaction that includes the partition. */

@@ -74,7 +74,7 @@ final class SequencePolicy {
         return followsKnownBatches(check)
                 && !startsHigherEpoch(batch)
                 && findState(batch) == null
-                && leader.findLimitViolation(batch, callback) == null;
+                && findViolation(batch, callback) == null;
     }
 
     Decision decideBatch(WaitingBatch waiting, SequenceCheck check) {
@@ -105,7 +105,7 @@ final class SequencePolicy {
                 Attempt attempt = beginAttempt(waiting);
                 return attempt.repeated() ? decideNewRecords(attempt, check) : requestRetry(attempt);
             }
-            Status violation = leader.findLimitViolation(waiting.bytes(), waiting.callback());
+            Status violation = findViolation(waiting.bytes(), waiting.callback());
             if (violation == null) {
                 recordArrival(waiting);
                 if (knownState != null) {
@@ -267,7 +267,7 @@ final class SequencePolicy {
         if (check instanceof SequenceCheck.Gap && isGapInsideTransaction(attempt.waiting())) {
             return failBatch(attempt, Status.CONFLICT);
         }
-        Status violation = leader.findLimitViolation(bytes, attempt.waiting().callback());
+        Status violation = findViolation(bytes, attempt.waiting().callback());
         if (violation != null) {
             return failBatch(attempt, violation);
         }
@@ -299,6 +299,15 @@ final class SequencePolicy {
         boolean unsplittable =
                 status == Status.TOO_LARGE && state.addSizeRefusal(attempt.header()) >= MAX_SIZE_REFUSAL_COUNT;
         return new Decision.Fail(unsplittable ? Status.UNSPLITTABLE : status);
+    }
+
+    private @Nullable Status findViolation(ByteBuffer batch, AppendCallback callback) {
+        long expectedOffset = BatchHeader.getBaseOffset(batch, batch.position());
+        return expectedOffset != 0
+                        && expectedOffset
+                                != leader.getGaps().skipForward(leader.getLog().getLogEndOffset())
+                ? Status.OFFSET_MISMATCH
+                : leader.findLimitViolation(batch, callback);
     }
 
     private static Decision requestRetry(Attempt attempt) {
