@@ -20,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -62,6 +63,13 @@ class ConnectTest {
                     worker,
                     () -> sendRequest("GET", "FileStreamSink/tasks/0/status", ""),
                     status -> status.contains("RUNNING"));
+            try (Admin admin = fixture.getCluster().createAdmin()) {
+                assertThat(admin.describeTransactions(List.of("connect-cluster-connect"))
+                                .all()
+                                .get())
+                        .as("the producer of the configuration topic, whose retries would otherwise be stored twice")
+                        .hasSize(1);
+            }
             worker.getProcess().destroy();
             assertThat(worker.waitForExit().errorOutput()).doesNotContain("PolicyViolationException");
         }
