@@ -73,7 +73,7 @@ public final class GroupCoordinator implements GroupService {
         classicGroups = new ClassicGroupApi(settings, router);
         consumerGroups = new ConsumerGroupApi(runtime.random(), router);
         offsetCommits = new OffsetCommitApi(router);
-        offsetFetches = new OffsetFetchApi(controller, router);
+        offsetFetches = new OffsetFetchApi(runtime.loop(), controller, router);
         offsetFetchForwarder = new OffsetFetchForwarder(runtime, controller, offsetFetches);
         CoordinatorMoves moves = new CoordinatorMoves(runtime);
         admin = new GroupAdminApi(router);

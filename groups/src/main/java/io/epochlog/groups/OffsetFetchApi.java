@@ -13,6 +13,7 @@ import io.epochlog.groups.partition.RestorableOffsets;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,12 @@ final class OffsetFetchApi {
     /** The first version whose clients know {@code UNSTABLE_OFFSET_COMMIT}. */
     private static final short UNSTABLE_OFFSET_MIN_VERSION = 7;
 
+    /** Some earlier clients repeat a request only a few times, and most transactions end within these attempts. */
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
+    private static final int ATTEMPT_INTERVAL_MS = 40;
+
+    private final EventLoop loop;
     private final ControllerChannel controller;
     private final CoordinatorPartitionRouter router;
     /** Each takes whether a controller confirmed the metadata. */
@@ -49,7 +56,8 @@ final class OffsetFetchApi {
 
     private boolean refreshInFlight;
 
-    OffsetFetchApi(ControllerChannel controller, CoordinatorPartitionRouter router) {
+    OffsetFetchApi(EventLoop loop, ControllerChannel controller, CoordinatorPartitionRouter router) {
+        this.loop = loop;
         this.controller = controller;
         this.router = router;
     }
@@ -61,8 +69,14 @@ final class OffsetFetchApi {
         Consumer<Boolean> fetch =
                 mayTrustAbsence -> Responses.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>gatherResponses(
                         groups,
-                        (group, onResponse) -> fetchGroup(
-                                version, group, request.requireStable(), mayTrustAbsence, budget, onResponse),
+                        (group, onResponse) -> {
+                            if (version >= UNSTABLE_OFFSET_MIN_VERSION) {
+                                fetchGroup(
+                                        version, group, request.requireStable(), mayTrustAbsence, budget, onResponse);
+                            } else {
+                                awaitStableOffsets(version, group, mayTrustAbsence, MAX_ATTEMPT_COUNT, onResponse);
+                            }
+                        },
                         responses -> callback.accept(new OffsetFetchResponse.Builder(responses)
                                 .build(version)
                                 .data()));
@@ -87,6 +101,29 @@ final class OffsetFetchApi {
             refreshInFlight = false;
             waiters.forEach(waiter -> waiter.accept(reply instanceof ControllerReply.Success));
             refreshMetadata();
+        });
+    }
+
+    /** These versions cannot ask for stable offsets, so every request that names partitions can be a consumer's. */
+    private void awaitStableOffsets(
+            short version,
+            OffsetFetchRequestGroup group,
+            boolean mayTrustAbsence,
+            int remainingAttemptCount,
+            Consumer<OffsetFetchResponseGroup> callback) {
+        ResponseBudget budget = new ResponseBudget(OffsetFetchRequest.BATCH_MIN_VERSION);
+        fetchGroup(version, group, group.topics() != null, mayTrustAbsence, budget, response -> {
+            if (response.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .noneMatch(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())) {
+                callback.accept(response);
+            } else if (remainingAttemptCount > 1) {
+                loop.scheduleMs(
+                        ATTEMPT_INTERVAL_MS,
+                        () -> awaitStableOffsets(version, group, mayTrustAbsence, remainingAttemptCount - 1, callback));
+            } else {
+                callback.accept(OffsetFetchResponse.groupError(group, Errors.COORDINATOR_LOAD_IN_PROGRESS, version));
+            }
         });
     }
 
@@ -186,12 +223,6 @@ final class OffsetFetchApi {
         response.topics().forEach(topic -> resolveOffsets(coordinatorPartition.getTopics(), topic));
         if (requireStable) {
             response.topics().forEach(topic -> withholdUnstableOffsets(coordinatorPartition, request.groupId(), topic));
-        }
-        if (version < UNSTABLE_OFFSET_MIN_VERSION
-                && response.topics().stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .anyMatch(partition -> partition.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())) {
-            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
         }
         return response;
     }

@@ -12,6 +12,8 @@ import java.util.Map;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,30 @@ final class TransactionOffsetHazardsTest {
         assertThat(producer.connectCoordinator().fetchGroupOffset()).isEqualTo("offset=3");
         producer.endTransaction(committed);
         assertThat(producer.fetchStableGroupOffset()).isEqualTo(committed ? "offset=5" : "offset=3");
+    }
+
+    /** KafkaJS, kafka-python and aiokafka send these versions, which cannot require stable offsets. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void consumerOfEarlierVersionWaitsForPendingOffset(int version) {
+        TransactionScenario producer = startProducer(2);
+        producer.connectCoordinator().commitGroupOffset(2);
+        producer.writeGroupOffset(7);
+        OffsetFetchRequestData request =
+                producer.requests.createStableOffsetFetch().setRequireStable(false);
+        assertThat(producer.callCoordinator(request, version)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(producer.callCoordinator(request.duplicate().setTopics(null), 5))
+                .isEqualTo(Errors.NONE);
+
+        KafkaTestClient consumer = producer.connectCoordinator();
+        consumer.sendRequest(request, version);
+        producer.scenario.runForMs(50);
+        producer.endTransaction(true);
+
+        assertThat(consumer.receiveResult(
+                        OffsetFetchResponseData.class,
+                        response -> "offset=" + TransactionRequests.readOffset(response)))
+                .isEqualTo("offset=7");
     }
 
     @Test
