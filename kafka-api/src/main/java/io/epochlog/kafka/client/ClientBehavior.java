@@ -21,6 +21,8 @@ public enum ClientBehavior {
     KEEPS_TIMESTAMPS,
     /** Like {@link #KEEPS_TIMESTAMPS}, by a client ID, which any application can choose. */
     PRESUMABLY_KEEPS_TIMESTAMPS,
+    /** Like {@link #PRESUMABLY_KEEPS_TIMESTAMPS}, in the versions of Produce that KafkaJS never sends. */
+    MAY_KEEP_TIMESTAMPS,
     /** Takes no leader epochs from records, and commits epoch 0 unless the application sets one. */
     COMMITS_EPOCH_ZERO_BY_DEFAULT,
     /** Looks up the coordinator after NOT_COORDINATOR, and repeats its OffsetFetch there. */

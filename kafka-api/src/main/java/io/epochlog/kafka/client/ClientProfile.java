@@ -13,6 +13,7 @@ import static io.epochlog.kafka.client.ClientBehavior.KEEPS_ERRORS_OF_LISTING_VE
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_FAIL_AFTER_DISCONNECT;
+import static io.epochlog.kafka.client.ClientBehavior.MAY_KEEP_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_ABANDONS_OFFSET_COMMIT;
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientProfile {
     /** The software of a connection on which ApiVersions has named none. */
     public static final Software UNNAMED_SOFTWARE = new Software("", "");
+
+    /** KafkaJS sends no name, and sets new timestamps for each retry. */
+    private static final int MAX_KAFKAJS_PRODUCE_VERSION = 7;
 
     private static final List<Rule> RULES = List.of(
             // Bindings of librdkafka set their own name. Some, such as Karafka, mention it in their version.
@@ -105,6 +109,8 @@ public final class ClientProfile {
                     matchName("kafka-python").or(Client::resemblesKafkaPython),
                     SENDS_CHANGES_SYNCHRONOUSLY,
                     HANGS_AFTER_DISCONNECT),
+            // kafka-python and @platformatic/kafka name themselves only on their first connection.
+            new Rule(matchName("").and(matchClientId("sarama").negate()), MAY_KEEP_TIMESTAMPS),
             // A source connector of Kafka Connect.
             new Rule(matchClientId("connector-producer-.*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),
@@ -174,15 +180,18 @@ public final class ClientProfile {
         return behaviors.contains(behavior);
     }
 
-    public RetryBehavior getRetryBehavior(int requestTimeoutMs) {
-        return new RetryBehavior(hasBehavior(RETRIES_IN_ORDER), requestTimeoutMs, getTimestampEvidence());
+    public RetryBehavior getRetryBehavior(int produceVersion, int requestTimeoutMs) {
+        return new RetryBehavior(hasBehavior(RETRIES_IN_ORDER), requestTimeoutMs, getTimestampEvidence(produceVersion));
     }
 
-    private TimestampEvidence getTimestampEvidence() {
+    private TimestampEvidence getTimestampEvidence(int produceVersion) {
         if (hasBehavior(KEEPS_TIMESTAMPS)) {
             return TimestampEvidence.DECLARED;
         }
-        return hasBehavior(PRESUMABLY_KEEPS_TIMESTAMPS) ? TimestampEvidence.PRESUMED : TimestampEvidence.NONE;
+        return hasBehavior(PRESUMABLY_KEEPS_TIMESTAMPS)
+                        || (produceVersion > MAX_KAFKAJS_PRODUCE_VERSION && hasBehavior(MAY_KEEP_TIMESTAMPS))
+                ? TimestampEvidence.PRESUMED
+                : TimestampEvidence.NONE;
     }
 
     private static Predicate<Client> matchName(String regex) {

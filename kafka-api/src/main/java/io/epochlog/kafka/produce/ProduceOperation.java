@@ -69,6 +69,7 @@ final class ProduceOperation implements ResponseFrame {
     /** The batches without a result, plus one while the request is being read. */
     private int openPartCount;
 
+    private short produceVersion;
     private int requestTimeoutMs;
     private @Nullable String transactionalId;
     private ClientProfile profile = ClientProfile.UNKNOWN;
@@ -103,7 +104,8 @@ final class ProduceOperation implements ResponseFrame {
         requestTimeoutMs = request.getTimeoutMs();
         transactionalId = request.isTransactional() ? request.getTransactionalId() : null;
         profile = exchange.getSession().getProfile();
-        epochPerTransaction = exchange.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS;
+        produceVersion = exchange.getVersion();
+        epochPerTransaction = produceVersion >= FIRST_VERSION_ADDING_PARTITIONS;
         bytesReused = reused;
         openPartCount = 1;
         exchange.getSession().addProduceBytes(exchange.getSizeBytes());
@@ -357,7 +359,7 @@ final class ProduceOperation implements ResponseFrame {
 
         @Override
         public RetryBehavior getRetryBehavior() {
-            return profile.getRetryBehavior(requestTimeoutMs);
+            return profile.getRetryBehavior(produceVersion, requestTimeoutMs);
         }
 
         @Override

@@ -22,7 +22,7 @@ final class ClientProfileTest {
     })
     void presumesTimestampsOnlyFromDefaultClientId(String softwareName, String clientId, TimestampEvidence expected) {
         assertThat(ClientProfile.resolveProfile(new ClientProfile.Software(softwareName, ""), clientId)
-                        .getRetryBehavior(0)
+                        .getRetryBehavior(7, 0)
                         .timestampEvidence())
                 .isEqualTo(expected);
     }

@@ -13,6 +13,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -27,6 +28,7 @@ abstract class ProducerSequenceFixture {
     static final String TOO_LARGE = "MESSAGE_TOO_LARGE";
     static final String UNDECIDED = "NOT_ENOUGH_REPLICAS_AFTER_APPEND";
     static final char OVERSIZED = '#';
+    static final int KAFKAJS_PRODUCE_VERSION = 7;
 
     final TestCluster cluster = new TestCluster();
     final Topic topic = cluster.createTopic("events", 1, Map.of("max.message.bytes", "20000"));
@@ -35,6 +37,7 @@ abstract class ProducerSequenceFixture {
     CompressionType compression = CompressionType.NONE;
     long timestampMs = getWallClockMs();
     int otherSequence;
+    int produceVersion = ApiKeys.PRODUCE.latestVersion();
 
     void assertResults(int epoch, int firstSequence, String values, String... expectedResults) {
         for (String expectedResult : expectedResults) {
@@ -47,7 +50,7 @@ abstract class ProducerSequenceFixture {
     }
 
     String produceBatch(MemoryRecords batch) {
-        client.sendRequest(Requests.createProduce(topic, 0, batch));
+        client.sendRequest(Requests.createProduce(topic, 0, batch), produceVersion);
         return receiveResult();
     }
 
@@ -55,9 +58,9 @@ abstract class ProducerSequenceFixture {
         client.sendRequest(Requests.createProduce(topic, 0, createBatch(epoch, firstSequence, values)));
     }
 
-    /** KafkaJS supports no later version of Produce. */
     void sendKafkaJsBatch(int firstSequence, String values) {
-        client.sendRequest(Requests.createProduce(topic, 0, createBatch(0, firstSequence, values)), 7);
+        client.sendRequest(
+                Requests.createProduce(topic, 0, createBatch(0, firstSequence, values)), KAFKAJS_PRODUCE_VERSION);
     }
 
     void reconnectAsSoftware(String softwareName) {

@@ -173,6 +173,7 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
     /** sarama sets new timestamps after a connection error, and can return to a connection on which the batch has failed. */
     @Test
     void acknowledgesRetryWithNewTimestampsAfterAnErrorOnTheSameConnection() {
+        reconnectAsSoftware("sarama");
         cluster.simulation.getNode(3).pause();
         sendBatch(0, 0, "a");
         cluster.simulation.runForMs(50);
@@ -181,14 +182,24 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         cluster.simulation.runForMs(3_000);
         timestampMs++;
         assertResult(0, 0, "a", "0");
-        reconnectClient();
+        reconnectAsSoftware("sarama");
         timestampMs++;
         assertResults(0, 0, "a", "0", "0");
+    }
+
+    /** kafka-python and @platformatic/kafka send this for a new record, on any connection but their first. */
+    @Test
+    void failsEqualRecordsWithOtherTimestampsOfUnnamedClient() {
+        assertResults(0, 0, "a", "0", "0");
+        timestampMs++;
+        assertResult(0, 0, "a", FAIL);
+        assertResults(0, 0, "b", RETRY, "1");
     }
 
     /** After an error of any partition, kafka-ts 1.4 rebuilds the whole request with new timestamps. */
     @Test
     void acknowledgesRetryWithNewTimestampsAfterAnErrorOfAnotherPartition() {
+        reconnectAsSoftware("kafka-ts");
         ProduceRequestData request = Requests.createProduce(topic, 0, createBatch(0, 0, "a"));
         ProduceRequestData.TopicProduceData topicData =
                 request.topicData().iterator().next();
@@ -222,9 +233,16 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
         assertThat(readValues()).isEqualTo("aa");
     }
 
-    /** sarama 1.45.2 retries in this way, and Java sends the same requests for a new, equal record. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void failsEqualFirstBatchOfUnorderedClientOnlyInTheNextEpoch() {
+        assertResult(0, 0, "a", "0");
+        timestampMs++;
+        assertResult(1, 0, "a", FAIL);
+        assertResult(2, 0, "a", "1");
+    }
+
+    /** sarama 1.45.2 retries in this way. */
+    @Test
     void storesRetryWithNewEpochAndTimestampOnce() {
         sendBatch(0, 0, "a");
         cluster.simulation.runForMs(1_000);
@@ -327,6 +345,7 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
 
     @Test
     void acknowledgesKafkaJsRetryWithNewTimestamps() {
+        produceVersion = KAFKAJS_PRODUCE_VERSION;
         assertResult(0, 0, "ab", "0");
         timestampMs += 300;
         assertResult(0, 0, "ab", "0");
@@ -506,12 +525,13 @@ class ProducerSequenceTest extends ProducerSequenceFixture {
 
     @Test
     void failsOtherEpochAndTimestampOnlyAfterReuse() {
+        reconnectAsSoftware("apache-kafka-java");
         assertResult(0, 0, "a", "0");
         timestampMs++;
         assertResult(1, 0, "a", "1");
         assertResult(1, 0, "b", "2");
         timestampMs++;
-        reconnectClient();
+        reconnectAsSoftware("apache-kafka-java");
         assertResult(2, 0, "b", FAIL);
         assertResult(3, 0, "b", FAIL);
         assertResult(4, 0, "c", "3");

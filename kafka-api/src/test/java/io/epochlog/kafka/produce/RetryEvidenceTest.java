@@ -140,6 +140,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
     @ParameterizedTest(name = "deleted={0}")
     @ValueSource(booleans = {false, true})
     void appendsRemainderOfRetryWithNewTimestamps(boolean deleted) {
+        produceVersion = KAFKAJS_PRODUCE_VERSION;
         raiseFeatureVersion(FeatureVersion.V3);
         assertResult(0, 0, "ab", "0");
         appendOtherRecords(1);
@@ -250,6 +251,7 @@ class RetryEvidenceTest extends ProducerSequenceFixture {
 
     @Test
     void acknowledgesDeletedBatchOnlyByItsDigest() {
+        produceVersion = KAFKAJS_PRODUCE_VERSION;
         raiseFeatureVersion(FeatureVersion.V3);
         for (int sequence = 0; sequence < 16; sequence += 2) {
             assertAppended(0, sequence, "ab");

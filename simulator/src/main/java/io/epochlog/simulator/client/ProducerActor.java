@@ -298,7 +298,10 @@ public final class ProducerActor extends ClientActor {
                                         .setIndex(partitionId.index())
                                         .setRecords(batch.encodeAttempt()))));
                 client.sendRequest(
-                        leader.brokerId(), request, 12, new Attempt(batch, committed.getForcedEpoch(), leader));
+                        leader.brokerId(),
+                        request,
+                        behavior.getProduceVersion(),
+                        new Attempt(batch, committed.getForcedEpoch(), leader));
             }
         }
     }

@@ -54,6 +54,11 @@ record ProducerBehavior(
         return numbering == Numbering.REUSE || numbering == Numbering.ROLL_BACK ? 1 : 5;
     }
 
+    /** KafkaJS supports no version above 7. */
+    int getProduceVersion() {
+        return numbering == Numbering.ROLL_BACK ? 7 : 12;
+    }
+
     /** librdkafka expires single records, and puts the others into new batches. */
     boolean expiresSingleRecords() {
         return orderedRetries && numbering == Numbering.RENUMBER;

@@ -158,7 +158,7 @@ final class TransactionScenario {
                                 Stream.of(values)
                                         .map(value -> new SimpleRecord(timestampMs, Utils.utf8(value)))
                                         .toArray(SimpleRecord[]::new))),
-                protocolVersion == 1 ? 10 : 12);
+                protocolVersion == 1 ? 7 : 12);
     }
 
     /** Adds the partition to the transaction, and requires an acknowledgement. */

@@ -13,7 +13,6 @@ import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.RetryBehavior;
-import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.reader.IndexedRange;
 import io.epochlog.storage.reader.SegmentReader;
 import io.epochlog.storage.reader.SegmentSalvage;
@@ -61,7 +60,7 @@ public final class ProducerBatchSearch {
     private final @Nullable DroppedTimestamps producerLoss;
     private final boolean canRepairEvidence;
     private final AnswerEvidence answerEvidence;
-    private final TimestampEvidence timestampEvidence;
+    private final RetryBehavior retryBehavior;
     private final GapEvidence gapEvidence;
     private final ByteBuffer batch;
     private final long producerId;
@@ -104,7 +103,7 @@ public final class ProducerBatchSearch {
         answerEvidence = new AnswerEvidence(log, retryBehavior);
         this.log = log;
         this.cache = cache;
-        timestampEvidence = retryBehavior.timestampEvidence();
+        this.retryBehavior = retryBehavior;
         this.gapEvidence = gapEvidence;
         this.reads = reads;
         this.batch = batch;
@@ -138,7 +137,7 @@ public final class ProducerBatchSearch {
                     matcher = new BatchMatcher(
                             batch,
                             minTimestampMs,
-                            timestampEvidence,
+                            retryBehavior,
                             gapEvidence,
                             stored,
                             log.getCompaction().point());

@@ -40,6 +40,7 @@ public final class BatchMatcher {
     private final ProducerBatch latest;
     private final long minTimestampMs;
     private final TimestampEvidence timestampEvidence;
+    private final boolean orderedRetries;
     private final GapEvidence gapEvidence;
     private final long compactionPoint;
     private final RetryWindow retryWindow = new RetryWindow();
@@ -85,12 +86,13 @@ public final class BatchMatcher {
     public BatchMatcher(
             ByteBuffer batch,
             long minTimestampMs,
-            TimestampEvidence timestampEvidence,
+            RetryBehavior retryBehavior,
             GapEvidence gapEvidence,
             ProducerBatch latest,
             long compactionPoint) {
         this.compactionPoint = compactionPoint;
-        this.timestampEvidence = timestampEvidence;
+        timestampEvidence = retryBehavior.timestampEvidence();
+        orderedRetries = retryBehavior.ordered();
         this.gapEvidence = gapEvidence;
         this.minTimestampMs = minTimestampMs;
         this.batch = batch;
@@ -282,8 +284,14 @@ public final class BatchMatcher {
         if (!equalRecords.isEmpty() || ambiguous || (isSkipped() && !restarted)) {
             return new BatchMatch.Conflict(sequenceReused);
         }
-        // Only sarama rebuilds a batch under a new epoch, and it also reuses sequences.
-        long rebuiltOffset = Math.max(otherTimestampOffset, storedSequencesReused ? otherEpochOffset : -1);
+        // Only sarama rebuilds a batch under a new epoch. A reuse of sequences shows that client. Any client but Java
+        // and
+        // librdkafka can be it, and is refused only in the next epoch, so that constant records do not fail for good.
+        boolean mayBeRebuilt = storedSequencesReused
+                || (!orderedRetries
+                        && otherEpochOffset == latest.baseOffset()
+                        && received.epoch() == latest.epoch() + 1);
+        long rebuiltOffset = Math.max(otherTimestampOffset, mayBeRebuilt ? otherEpochOffset : -1);
         return rebuiltOffset >= 0
                 ? new BatchMatch.OtherTimestamp(rebuiltOffset)
                 : new BatchMatch.Absent(sequenceReused);
