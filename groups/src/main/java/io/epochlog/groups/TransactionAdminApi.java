@@ -5,14 +5,21 @@ import io.epochlog.groups.common.RegexMatcher;
 import io.epochlog.groups.common.Responses;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
+import io.epochlog.groups.partition.CoordinatorPartitionTransactions;
 import io.epochlog.groups.partition.OffsetsPartition;
 import io.epochlog.groups.partition.PendingRequest;
+import io.epochlog.groups.transaction.PendingOffsets;
 import io.epochlog.groups.transaction.ProducerRegistration;
 import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.replication.transaction.TransactionChannel;
+import io.epochlog.replication.transaction.TransactionReply;
+import io.epochlog.replication.transaction.TransactionRequest;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,7 +32,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Serves DescribeTransactions and ListTransactions. Called on the state thread; the static methods run on the group thread. */
+/** Serves the operators of transactions. Called on the state thread; the static methods run on the group thread. */
 final class TransactionAdminApi {
     private static final Set<String> STATE_NAMES = Set.of(
             "Empty",
@@ -38,9 +45,52 @@ final class TransactionAdminApi {
             "Dead");
 
     private final CoordinatorPartitionRouter router;
+    private final TransactionChannel channel;
 
-    TransactionAdminApi(CoordinatorPartitionRouter router) {
+    TransactionAdminApi(CoordinatorPartitionRouter router, TransactionChannel channel) {
         this.router = router;
+        this.channel = channel;
+    }
+
+    void listPendingProducers(PartitionId partitionId, Consumer<@Nullable List<ProducerIdentity>> callback) {
+        router.submitToPartition(
+                partitionId,
+                new PendingRequest<Optional<List<ProducerIdentity>>>(
+                                (coordinatorPartition, reply) -> reply.complete(Optional.of(
+                                        coordinatorPartition.getTransactions().getPendingOffsets().listOwners().stream()
+                                                .map(PendingOffsets.Owner::producer)
+                                                .distinct()
+                                                .toList())),
+                                _ -> Optional.empty(),
+                                producers -> callback.accept(producers.orElse(null)))
+                        .requireConfirmation());
+    }
+
+    void endPendingTransaction(
+            PartitionId partitionId,
+            ProducerIdentity producer,
+            boolean committed,
+            Consumer<TransactionReply> callback) {
+        TransactionRequest.Reason reason =
+                committed ? TransactionRequest.Reason.REVIEW : TransactionRequest.Reason.OPERATOR_ABORT;
+        channel.sendRequest(new TransactionRequest.Resolve(producer, partitionId, reason), resolution -> {
+            if (resolution.status() != TransactionReply.Status.UNKNOWN_OUTCOME) {
+                callback.accept(resolution);
+                return;
+            }
+            router.submitToPartition(
+                    partitionId,
+                    new PendingRequest<TransactionReply>(
+                            (coordinatorPartition, reply) -> {
+                                CoordinatorPartitionTransactions transactions = coordinatorPartition.getTransactions();
+                                transactions.getPendingOffsets().listOwners().stream()
+                                        .filter(owner -> owner.producer().equals(producer))
+                                        .forEach(owner -> transactions.endPendingOffsets(owner, committed));
+                                reply.complete(TransactionReply.ENDED);
+                            },
+                            _ -> TransactionReply.RETRY,
+                            callback));
+        });
     }
 
     void describeTransactions(DescribeTransactionsRequestData request, Consumer<ApiMessage> callback) {

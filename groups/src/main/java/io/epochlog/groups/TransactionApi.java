@@ -12,6 +12,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionChannel;
+import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.order.OrderKey;
 import io.epochlog.runtime.order.RequestSender;
@@ -40,6 +41,7 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the requests of transactional producers. Confined to the state thread; the coordinator partition operations
@@ -63,7 +65,7 @@ final class TransactionApi implements TransactionService {
         this.router = router;
         refresher = new MetadataRefresher(controller);
         offsets = new TransactionOffsetApi(router, channel);
-        admin = new TransactionAdminApi(router);
+        admin = new TransactionAdminApi(router, channel);
         channel.setCoordinatorHandler(new TransactionPeerApi(controller, router, offsets));
     }
 
@@ -81,6 +83,20 @@ final class TransactionApi implements TransactionService {
                 client.closeConnection();
             }
         });
+    }
+
+    @Override
+    public void listPendingProducers(PartitionId partitionId, Consumer<@Nullable List<ProducerIdentity>> callback) {
+        admin.listPendingProducers(partitionId, callback);
+    }
+
+    @Override
+    public void endPendingTransaction(
+            PartitionId partitionId,
+            ProducerIdentity producer,
+            boolean committed,
+            Consumer<TransactionReply> callback) {
+        admin.endPendingTransaction(partitionId, producer, committed, callback);
     }
 
     private void dispatchRequest(ApiMessage request, Client client) {

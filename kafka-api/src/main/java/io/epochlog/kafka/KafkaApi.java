@@ -253,7 +253,7 @@ public final class KafkaApi {
                 transactions, new InitProducerIdHandler(context, ownership), new OffsetCommitStalls(context));
         apis.registerDecoder(ApiKeys.INIT_PRODUCER_ID, StartMode.PIPELINED, handler);
         TransactionService.API_KEYS.forEach(apiKey -> apis.registerDecoder(apiKey, StartMode.SERIAL, handler));
-        OpenTransactionHandler openTransactions = new OpenTransactionHandler(context);
+        OpenTransactionHandler openTransactions = new OpenTransactionHandler(context, transactions);
         apis.registerHandler(
                 ApiKeys.DESCRIBE_PRODUCERS,
                 StartMode.SERIAL,

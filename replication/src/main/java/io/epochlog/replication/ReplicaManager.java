@@ -178,6 +178,7 @@ public final class ReplicaManager implements LocalReplicas {
                         metrics,
                         shared.activities),
                 shared.logHolders,
+                transactionParticipants,
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));
         replicas.applyImage(controller.getImage());
     }

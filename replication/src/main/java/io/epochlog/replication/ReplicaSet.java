@@ -24,6 +24,7 @@ import io.epochlog.replication.replica.RecoveryCandidate;
 import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.replication.replica.Replica;
 import io.epochlog.replication.replica.Role;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.api.PartitionLog;
 import java.util.LinkedHashMap;
@@ -51,13 +52,17 @@ final class ReplicaSet {
 
     private boolean closed;
 
-    ReplicaSet(ReplicationContext context, LogHolders holders, Consumer<PartitionLeader> leadershipListener) {
+    ReplicaSet(
+            ReplicationContext context,
+            LogHolders holders,
+            Participants participants,
+            Consumer<PartitionLeader> leadershipListener) {
         guard = new ShardGuard(context, holders);
         retiredLogs = new RetiredLogs(
                 context, partitionId -> applyPartition(context.controller().getImage(), partitionId));
         this.context = context;
         this.leadershipListener = leadershipListener;
-        leaders = new LeaderSet(context);
+        leaders = new LeaderSet(context, participants);
         followers = new FollowerSet(context);
     }
 

@@ -8,6 +8,7 @@ import io.epochlog.simulator.check.TransactionChecker;
 import io.epochlog.simulator.client.ClientActor;
 import io.epochlog.simulator.client.ReadCommittedActor;
 import io.epochlog.simulator.client.TransactionalActor;
+import io.epochlog.simulator.client.UnknownOutcomeOperator;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.simulator.cluster.StorageVariant;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class TransactionWorkload {
         List<ClientActor> actors = new ArrayList<>();
         actors.add(new TransactionalActor(cluster, topic, checker, 1));
         actors.add(new TransactionalActor(cluster, topic, checker, 2));
+        actors.add(new UnknownOutcomeOperator(cluster, topic, checker));
         for (int index = 0; index < TransactionalActor.countWrittenPartitions(topic); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             actors.add(new ReadCommittedActor(

@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 public final class TransactionCommand {
     private TransactionCommand() {}
 
-    /** One transaction in one partition. */
+    /** One transaction in one partition. Pending offsets of groups have no {@code firstOffset}, so it is -1. */
     record OpenTransaction(long producerId, int producerEpoch, String topic, int partition, long firstOffset) {}
 
     /** Visits the open transactions of all topics, and prints those that it has handled. */
@@ -58,9 +58,7 @@ public final class TransactionCommand {
             try (OperatorClient client =
                     new OperatorClient(connection.getClientProperties(), connection.getTimeout())) {
                 for (Topic topic : cluster.fetchAllTopics()) {
-                    for (int index = 0;
-                            !topic.isInternal() && index < topic.partitions().size();
-                            index++) {
+                    for (int index = 0; index < topic.partitions().size(); index++) {
                         LeaderClient leader = new LeaderClient(cluster, client, connection.getTimeout(), topic, index);
                         for (var open : leader.listOpenTransactions()) {
                             OpenTransaction row = new OpenTransaction(

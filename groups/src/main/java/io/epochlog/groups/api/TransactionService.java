@@ -1,12 +1,17 @@
 package io.epochlog.groups.api;
 
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.replication.transaction.TransactionReply;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestContext;
+import org.jspecify.annotations.Nullable;
 
 /** The APIs of one broker's transaction coordinators. Called on the state thread, where callbacks also run. */
 public interface TransactionService {
@@ -46,6 +51,20 @@ public interface TransactionService {
     }
 
     void handleRequest(ApiMessage request, Client client);
+
+    /** Lists the producers with pending offsets in an offsets partition. {@code callback} gets null unless this broker serves it. */
+    default void listPendingProducers(PartitionId partitionId, Consumer<@Nullable List<ProducerIdentity>> callback) {
+        callback.accept(null);
+    }
+
+    /** An operator's abort or commit of a transaction with pending offsets, with the same rules as for one with records. */
+    default void endPendingTransaction(
+            PartitionId partitionId,
+            ProducerIdentity producer,
+            boolean committed,
+            Consumer<TransactionReply> callback) {
+        callback.accept(TransactionReply.RETRY);
+    }
 
     /** Every response keys the partitions by index, which takes cubic time in the number of equal ones. */
     static void removeRepeatedPartitions(AddPartitionsToTxnRequestData request) {

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest transaction of a transactional ID.
  *
+ * @param number counts the identities in its upper 32 bits, and the earlier transactions of {@code producer} in the others
  * @param producer the identity in its batches
  * @param partitionIds ascending; empty once all have their markers
  * @param forcedEpochSum {@link TransactionHost#sumForcedEpochs}, with each partition as it was when it was added. A commit
@@ -29,6 +31,17 @@ public record Transaction(
         UNDECIDED,
         COMMITTED,
         ABORTED
+    }
+
+    static long computeNextNumber(@Nullable Transaction previous, ProducerIdentity nextProducer) {
+        if (previous != null && previous.producer.equals(nextProducer)) {
+            return previous.number + 1;
+        }
+        return ((previous == null ? 0 : previous.number >>> Integer.SIZE) + 1) << Integer.SIZE;
+    }
+
+    boolean isFirstOfIdentity() {
+        return (int) number == 0;
     }
 
     public boolean isOngoing() {

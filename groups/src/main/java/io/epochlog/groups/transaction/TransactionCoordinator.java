@@ -13,6 +13,7 @@ import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Timer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,9 @@ public final class TransactionCoordinator {
     private final Registrations registrations;
     private final Map<String, Timer> timeoutsById = new HashMap<>();
     private final Map<String, Set<Runnable>> waitersById = new HashMap<>();
+
+    /** The IDs whose commit without a transaction has had its one retriable error. */
+    private final Set<String> idsWithEmptyCommit = new HashSet<>();
 
     public TransactionCoordinator(
             EventLoop clock,
@@ -183,7 +187,10 @@ public final class TransactionCoordinator {
      * protocol version 1 could otherwise not abort and continue.
      */
     public void markRollbackOnly(String id, ProducerIdentity claimed) {
-        ProducerRegistration known = getCheckedRegistration(id, claimed);
+        markRollbackOnly(getCheckedRegistration(id, claimed));
+    }
+
+    private void markRollbackOnly(ProducerRegistration known) {
         Transaction ongoing = known.findOngoingTransaction();
         if (ongoing != null) {
             registrations.putRegistration(known.withTransaction(ongoing.withRollbackOnly(), clock.getWallClockMs()));
@@ -208,7 +215,12 @@ public final class TransactionCoordinator {
             if (!raisesEpoch && last != null && last.producer().equals(claimed) && last.outcome() == outcome) {
                 return claimed;
             }
+            if (raisesEpoch && outcome == Outcome.COMMITTED && idsWithEmptyCommit.add(id)) {
+                // Java's commit can overtake its first batch, which it then sends before it repeats the commit.
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+            }
             if (!raisesEpoch || outcome == Outcome.COMMITTED) {
+                idsWithEmptyCommit.remove(id);
                 throw Errors.INVALID_TXN_STATE.exception();
             }
             // The client cannot know whether one of its requests began a transaction, and one may still arrive.
@@ -238,24 +250,32 @@ public final class TransactionCoordinator {
                     known == null ? host.getLastForcedEpoch() >= 0 : predatesForcedElection(known);
             return new TransactionReply(mayHaveLostDecision ? Status.UNKNOWN_OUTCOME : Status.NO_TRANSACTION, 0);
         }
-        // A complete transaction lists no partitions, and a forced election can have opened an earlier one again. The
+        if (request.isDeletionReport()) {
+            markRollbackOnly(known);
+            return TransactionReply.ENDED;
+        }
+        boolean includesPartition = last.containsPartition(request.partitionId());
+        if (last.isOngoing() && includesPartition && request.reason() != TransactionRequest.Reason.REVIEW) {
+            forceAbort(known, last, request.reason() != TransactionRequest.Reason.OPERATOR_ABORT);
+        }
+        // A forced election can have opened an earlier transaction again, and a complete one lists no partitions. The
         // outcome then applies only if no other transaction had that identity.
-        boolean needsUniqueIdentity = last.isComplete()
-                || (last.outcome() == Outcome.COMMITTED
-                        && request.reason() == TransactionRequest.Reason.FORCED_ELECTION);
-        if (needsUniqueIdentity
-                ? known.findHandoverCause(last.producer()) != Cause.END_REQUEST
-                : !last.containsPartition(request.partitionId())) {
+        boolean describesOpenTransaction = hasUniqueIdentity(known, last)
+                ? includesPartition || last.isComplete()
+                : includesPartition && request.reason() != TransactionRequest.Reason.FORCED_ELECTION;
+        if (!describesOpenTransaction) {
             return new TransactionReply(Status.NO_TRANSACTION, 0);
         }
         if (last.isOngoing() && request.reason() == TransactionRequest.Reason.REVIEW) {
             return new TransactionReply(Status.ONGOING, last.number());
         }
-        if (last.isOngoing()) {
-            forceAbort(known, last, true);
-        }
         return new TransactionReply(
                 last.outcome() == Outcome.COMMITTED ? Status.COMMITTED : Status.ABORTED, last.number());
+    }
+
+    /** The numbers of release 0.4.0 do not show it, but an EndTxn that has raised the epoch does. */
+    private static boolean hasUniqueIdentity(ProducerRegistration known, Transaction last) {
+        return last.isFirstOfIdentity() || known.findHandoverCause(last.producer()) == Cause.END_REQUEST;
     }
 
     /** Answers an EndTxn that has the previous identity: a retry, or one that a forced abort has overtaken. */
@@ -296,7 +316,7 @@ public final class TransactionCoordinator {
 
     private void decideTransaction(ProducerRegistration known, Transaction decided) {
         String id = known.transactionalId();
-
+        idsWithEmptyCommit.remove(id);
         Timer timeout = timeoutsById.remove(id);
         if (timeout != null) {
             timeout.cancel();
@@ -334,9 +354,8 @@ public final class TransactionCoordinator {
     }
 
     private Transaction createTransaction(ProducerRegistration known) {
-        Transaction last = known.transaction();
         return new Transaction(
-                last == null ? 1 : last.number() + 1,
+                Transaction.computeNextNumber(known.transaction(), known.producer()),
                 known.producer(),
                 Outcome.UNDECIDED,
                 clock.getWallClockMs(),

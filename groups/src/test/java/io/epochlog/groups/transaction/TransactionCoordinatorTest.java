@@ -67,7 +67,7 @@ class TransactionCoordinatorTest {
         assertRefused(() -> beginTransaction(producer), Errors.PRODUCER_FENCED);
         assertRefused(() -> initProducer(ID, TIMEOUT_MS, producer, NO_SPARE_ID), Errors.PRODUCER_FENCED);
         assertThat(host.coordinator.verifyPartition(ID, next, PARTITION).number())
-                .isEqualTo(2);
+                .isEqualTo(2L << 32);
     }
 
     @Test
@@ -110,7 +110,7 @@ class TransactionCoordinatorTest {
         assertThat(expired.exceptionNow()).isInstanceOf(ConcurrentTransactionsException.class);
         CompletableFuture<Long> waiting = startOperation(addition);
         host.completeMarkers();
-        assertThat(waiting).isCompletedWithValue(2L);
+        assertThat(waiting).isCompletedWithValue(2L << 32);
     }
 
     @Test
@@ -134,6 +134,26 @@ class TransactionCoordinatorTest {
                                 new TransactionRequest.Resolve(last, PARTITION, TransactionRequest.Reason.REVIEW))
                         .status())
                 .isEqualTo(TransactionReply.Status.COMMITTED);
+    }
+
+    @Test
+    void operatorAbortFencesProducerOfVersion2() {
+        beginTransaction(producer);
+        host.coordinator.resolveTransaction(
+                new TransactionRequest.Resolve(producer, PARTITION, TransactionRequest.Reason.OPERATOR_ABORT));
+        host.completeMarkers();
+        assertRefused(() -> endInVersion2(producer, ABORTED), Errors.PRODUCER_FENCED);
+        assertRefused(() -> initProducer(ID, TIMEOUT_MS, producer, NO_SPARE_ID), Errors.PRODUCER_FENCED);
+    }
+
+    @Test
+    void commitThatOvertakesFirstBatchIsRetriableOnce() {
+        assertRefused(() -> endInVersion2(producer, COMMITTED), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        beginTransaction(producer);
+        ProducerIdentity next = endInVersion2(producer, COMMITTED);
+        host.completeMarkers();
+        assertRefused(() -> endInVersion2(next, COMMITTED), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertRefused(() -> endInVersion2(next, COMMITTED), Errors.INVALID_TXN_STATE);
     }
 
     @Test

@@ -199,7 +199,13 @@ public final class DeleteRecordsHandler {
         context.retentionChannel().limitToReleased(Map.of(partitionId, offset), false, limits -> {
             long releasedOffset = limits.getOrDefault(partitionId, -1L);
             if (releasedOffset == offset) {
-                sendDeletion(leader, deletion, forwarder, result, callback);
+                context.participants().reportDeletion(leader, offset, deletable -> {
+                    if (deletable) {
+                        sendDeletion(leader, deletion, forwarder, result, callback);
+                    } else {
+                        callback.accept(Errors.REQUEST_TIMED_OUT);
+                    }
+                });
             } else {
                 callback.accept(releasedOffset < 0 ? Errors.REQUEST_TIMED_OUT : Errors.POLICY_VIOLATION);
             }

@@ -1,14 +1,20 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.groups.api.TransactionService;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ShardCall;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.transaction.ProducerIdentity;
+import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -22,12 +28,15 @@ import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMa
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerResult;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** DescribeProducers and WriteTxnMarkers, with which an operator finds and ends the transactions that hold consumers back. */
 public final class OpenTransactionHandler {
     private final BrokerContext context;
+    private final TransactionService transactions;
 
-    public OpenTransactionHandler(BrokerContext context) {
+    public OpenTransactionHandler(BrokerContext context, TransactionService transactions) {
+        this.transactions = transactions;
         this.context = context;
     }
 
@@ -67,12 +76,7 @@ public final class OpenTransactionHandler {
                         result.setErrorCode(error.code());
                         barrier.completePart();
                     };
-                    callLeader(
-                            exchange,
-                            topic.name(),
-                            index,
-                            completion,
-                            (call, leader) -> endTransaction(call.owner(), leader, marker, call.replyTo(completion)));
+                    endTransaction(exchange, topic.name(), index, marker, completion);
                 }
             }
         }
@@ -88,46 +92,107 @@ public final class OpenTransactionHandler {
             result.setErrorCode(error.code());
             barrier.completePart();
         };
+        PartitionId offsetsPartitionId = findOffsetsPartition(topicName, index);
+        if (offsetsPartitionId != null) {
+            listPendingProducers(offsetsPartitionId, completion, producers -> {
+                result.setActiveProducers(producers.stream()
+                        .map(producer -> describeProducer(producer.producerId(), producer.epoch(), -1))
+                        .toList());
+                completion.accept(Errors.NONE);
+            });
+            return result;
+        }
         callLeader(exchange, topicName, index, completion, (call, leader) -> {
             result.setActiveProducers(leader.getLog().getTransactions().listOpenTransactions().stream()
-                    .map(OpenTransactionHandler::describeProducer)
+                    .map(open -> describeProducer(open.producerId(), open.producerEpoch(), open.firstOffset()))
                     .toList());
             call.replyTo(completion).accept(Errors.NONE);
         });
         return result;
     }
 
-    private static DescribeProducersResponseData.ProducerState describeProducer(TransactionRange open) {
+    private static DescribeProducersResponseData.ProducerState describeProducer(
+            long producerId, int producerEpoch, long firstOffset) {
         return new DescribeProducersResponseData.ProducerState()
-                .setProducerId(open.producerId())
-                .setProducerEpoch(open.producerEpoch())
-                .setCurrentTxnStartOffset(open.firstOffset());
+                .setProducerId(producerId)
+                .setProducerEpoch(producerEpoch)
+                .setCurrentTxnStartOffset(firstOffset);
     }
 
-    private static void endTransaction(
-            BrokerContext owner, PartitionLeader leader, WritableTxnMarker marker, Consumer<Errors> completion) {
-        TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(marker.producerId());
-        if (marker.transactionResult() && open == null) {
-            completion.accept(Errors.INVALID_REQUEST);
-        } else if (open == null || open.producerEpoch() != marker.producerEpoch()) {
-            completion.accept(open == null ? Errors.NONE : Errors.INVALID_PRODUCER_EPOCH);
-        } else {
-            owner.participants()
-                    .endTransaction(
-                            leader,
+    private void endTransaction(
+            Exchange exchange, String topicName, int index, WritableTxnMarker marker, Consumer<Errors> completion) {
+        PartitionId offsetsPartitionId = findOffsetsPartition(topicName, index);
+        if (offsetsPartitionId != null) {
+            listPendingProducers(offsetsPartitionId, completion, producers -> {
+                ProducerIdentity open = producers.stream()
+                        .filter(producer -> producer.producerId() == marker.producerId())
+                        .findFirst()
+                        .orElse(null);
+                if (open == null || open.epoch() != marker.producerEpoch()) {
+                    completion.accept(explainMismatch(marker, open != null));
+                } else {
+                    transactions.endPendingTransaction(
+                            offsetsPartitionId,
                             open,
                             marker.transactionResult(),
-                            reply -> completion.accept(
-                                    switch (reply.status()) {
-                                        case ENDED -> Errors.NONE;
-                                        case COMMITTED ->
-                                            marker.transactionResult() ? Errors.NONE : Errors.INVALID_TXN_STATE;
-                                        case ABORTED ->
-                                            marker.transactionResult() ? Errors.INVALID_TXN_STATE : Errors.NONE;
-                                        case ONGOING -> Errors.INVALID_REQUEST;
-                                        default -> Errors.NOT_LEADER_OR_FOLLOWER;
-                                    }));
+                            reply -> completion.accept(convertReply(marker, reply)));
+                }
+            });
+            return;
         }
+        callLeader(exchange, topicName, index, completion, (call, leader) -> {
+            TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(marker.producerId());
+            if (open == null || open.producerEpoch() != marker.producerEpoch()) {
+                call.replyTo(completion).accept(explainMismatch(marker, open != null));
+            } else {
+                call.owner()
+                        .participants()
+                        .endTransaction(
+                                leader,
+                                open,
+                                marker.transactionResult(),
+                                reply -> call.replyTo(completion).accept(convertReply(marker, reply)));
+            }
+        });
+    }
+
+    private static Errors explainMismatch(WritableTxnMarker marker, boolean hasOpenTransaction) {
+        if (hasOpenTransaction) {
+            return Errors.INVALID_PRODUCER_EPOCH;
+        }
+        return marker.transactionResult() ? Errors.INVALID_REQUEST : Errors.NONE;
+    }
+
+    private static Errors convertReply(WritableTxnMarker marker, TransactionReply reply) {
+        return switch (reply.status()) {
+            case ENDED -> Errors.NONE;
+            case COMMITTED -> marker.transactionResult() ? Errors.NONE : Errors.INVALID_TXN_STATE;
+            case ABORTED -> marker.transactionResult() ? Errors.INVALID_TXN_STATE : Errors.NONE;
+            case ONGOING -> Errors.INVALID_REQUEST;
+            default -> Errors.NOT_LEADER_OR_FOLLOWER;
+        };
+    }
+
+    /** The transactions of such a partition are in its coordinator's state, and have no first offset. */
+    private @Nullable PartitionId findOffsetsPartition(String topicName, int index) {
+        Topic topic = context.getImage().findTopic(topicName);
+        return topic != null
+                        && topic.isInternal()
+                        && index >= 0
+                        && index < topic.partitions().size()
+                ? new PartitionId(topic.id(), index)
+                : null;
+    }
+
+    private void listPendingProducers(
+            PartitionId partitionId, Consumer<Errors> onError, Consumer<List<ProducerIdentity>> onSuccess) {
+        transactions.listPendingProducers(partitionId, producers -> {
+            if (producers == null) {
+                onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+            } else {
+                onSuccess.accept(producers);
+            }
+        });
     }
 
     private void callLeader(

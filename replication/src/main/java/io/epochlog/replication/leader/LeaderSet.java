@@ -13,6 +13,7 @@ import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.common.PeerShard;
 import io.epochlog.replication.common.PrefetchBatch;
 import io.epochlog.replication.common.ReplicationContext;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.runtime.CommitCycle;
 import io.epochlog.runtime.PacedTask;
 import io.epochlog.runtime.TokenBucket;
@@ -75,10 +76,10 @@ public final class LeaderSet {
     private long firstNewEpochMs;
     private int peakWaitingLookupCount;
 
-    public LeaderSet(ReplicationContext context) {
+    public LeaderSet(ReplicationContext context, Participants participants) {
         this.context = context;
         refresher = context.refresher();
-        retention = new RetentionTask(context, refresher);
+        retention = new RetentionTask(context, refresher, participants);
         loadReporter = new LoadReporter(context);
         compaction = new CompactionTask(context);
         CommitCycle cycle = new CommitCycle(

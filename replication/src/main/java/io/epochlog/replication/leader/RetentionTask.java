@@ -11,6 +11,7 @@ import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.replication.retention.ExpiryPacer;
 import io.epochlog.replication.retention.ObservedAges;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.record.GapBatches;
 import java.util.ArrayList;
@@ -39,10 +40,12 @@ public final class RetentionTask {
 
     private final ReplicationContext context;
     private final MetadataRefresher refresher;
+    private final Participants participants;
     private final SequencedMap<Leader, ObservedAges> leaders = new LinkedHashMap<>();
     private long nextReleaseMs;
 
-    RetentionTask(ReplicationContext context, MetadataRefresher refresher) {
+    RetentionTask(ReplicationContext context, MetadataRefresher refresher, Participants participants) {
+        this.participants = participants;
         this.context = context;
         this.refresher = refresher;
     }
@@ -102,11 +105,28 @@ public final class RetentionTask {
                                 .toList()));
     }
 
+    /** The records of an open transaction expire only once it cannot commit. A coordinator that does not answer delays only those. */
+    private void commitExpiries(List<Expiry> expiries) {
+        sendExpiries(expiries.stream()
+                .map(Expiry::limitToStableOffset)
+                .filter(Expiry::isCurrent)
+                .toList());
+        for (Expiry expiry : expiries) {
+            if (expiry.offset() > expiry.leader().getLog().getStableOffset()) {
+                participants.reportDeletion(expiry.leader(), expiry.offset(), deletable -> {
+                    if (deletable && expiry.isCurrent()) {
+                        sendExpiries(List.of(expiry));
+                    }
+                });
+            }
+        }
+    }
+
     /**
      * Deletion evidence: every protected group has committed its release, and the controller checks the time, the epoch, the limits
      * and the protected groups in the entry that raises the log start.
      */
-    private void commitExpiries(List<Expiry> expiries) {
+    private void sendExpiries(List<Expiry> expiries) {
         if (expiries.isEmpty()) {
             return;
         }
@@ -230,6 +250,11 @@ public final class RetentionTask {
 
         boolean isCurrent() {
             return !leader.hasEnded() && leader.getConfig().equals(config) && offset > leader.getVisibleStartOffset();
+        }
+
+        Expiry limitToStableOffset() {
+            return new Expiry(
+                    leader, config, timeMs, Math.min(offset, leader.getLog().getStableOffset()));
         }
 
         Expiry applyLimit(Map<PartitionId, Long> releasedOffsets) {

@@ -9,8 +9,10 @@ import io.epochlog.storage.api.LogTransactions;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Participant {
     private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
     private static final long RECHECK_INTERVAL_MS = 60_000;
+    private static final long RECOMPUTATION_TIMEOUT_MS = 60_000;
 
     private final EventLoop loop;
     private final TransactionChannel channel;
@@ -34,6 +37,11 @@ final class Participant {
     private final Metrics.Counter orphanCounter;
     private final Map<Long, Admission> admissionsByProducerId = new HashMap<>();
     private final Map<Long, Verification> verificationsByProducerId = new HashMap<>();
+
+    /** The first offsets of the transactions that have waited for an operator. */
+    private final Set<Long> unknownOutcomeOffsets = new HashSet<>();
+
+    private long lastCompleteMs;
     private long nextWarningMs = Long.MIN_VALUE;
 
     /** The coordinator's answer that a transaction is ongoing, which no marker has followed. */
@@ -53,10 +61,16 @@ final class Participant {
         this.leader = leader;
         this.orphanCounter = orphanCounter;
         transactions = leader.getLog().getTransactions();
+        lastCompleteMs = loop.getMonotonicMs();
     }
 
     boolean hasEnded() {
         return leader.hasEnded();
+    }
+
+    /** Returns whether the open transactions stay unknown, as after damage on all replicas, which only a deletion gets past. */
+    boolean isRecomputationStuck() {
+        return !transactions.isComplete() && loop.getMonotonicMs() - lastCompleteMs >= RECOMPUTATION_TIMEOUT_MS;
     }
 
     void submitBatch(TransactionalBatch batch) {
@@ -97,16 +111,12 @@ final class Participant {
         }
     }
 
-    /** Ends {@code open} as its coordinator has decided. The answer is also {@code ENDED} if it turns out to be still ongoing. */
-    void resolveTransaction(TransactionRange open, Consumer<TransactionReply> callback) {
+    /** Ends {@code open} as its coordinator has decided. The answer is also {@code ENDED} if it is still ongoing, or its outcome is unknown. */
+    private void resolveTransaction(TransactionRange open, Consumer<TransactionReply> callback) {
         ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
         channel.sendRequest(
                 new TransactionRequest.Resolve(
-                        producer,
-                        leader.getPartitionId(),
-                        mayHaveLostRecords(open)
-                                ? TransactionRequest.Reason.FORCED_ELECTION
-                                : TransactionRequest.Reason.REVIEW),
+                        producer, leader.getPartitionId(), selectReason(open, TransactionRequest.Reason.REVIEW)),
                 reply -> {
                     if (leader.hasEnded() || !open.equals(transactions.findOpenTransaction(open.producerId()))) {
                         callback.accept(TransactionReply.RETRY);
@@ -124,23 +134,7 @@ final class Participant {
                             callback.accept(TransactionReply.ENDED);
                         }
                         case COMMITTED, ABORTED -> appendMarker(producer, reply.status() == Status.COMMITTED, callback);
-                        case UNKNOWN_OUTCOME -> {
-                            logUnknownOutcome(open);
-                            callback.accept(TransactionReply.RETRY);
-                        }
-                        case NO_TRANSACTION ->
-                            appendMarker(producer, false, result -> {
-                                // On a deposed leader, any transaction looks like this, but the marker cannot commit.
-                                if (result.status() == Status.ENDED) {
-                                    orphanCounter.increment();
-                                    LOG.warn(
-                                            "Aborted the transaction of producerId={} from offset={} of partition={}: its coordinator does not know it, as after a forced election",
-                                            open.producerId(),
-                                            open.firstOffset(),
-                                            leader.getPartitionId());
-                                }
-                                callback.accept(result);
-                            });
+                        case NO_TRANSACTION, UNKNOWN_OUTCOME -> handleUnknownOutcome(open, callback);
                         default -> callback.accept(TransactionReply.RETRY);
                     }
                 });
@@ -151,6 +145,9 @@ final class Participant {
         admissionsByProducerId
                 .values()
                 .removeIf(admission -> loop.getMonotonicMs() - admission.timeMs() >= RECHECK_INTERVAL_MS);
+        if (transactions.isComplete()) {
+            lastCompleteMs = loop.getMonotonicMs();
+        }
         if (leader.isEpochCommitted() && transactions.isComplete()) {
             for (TransactionRange open : transactions.listOpenTransactions()) {
                 if (!admissionsByProducerId.containsKey(open.producerId())) {
@@ -160,24 +157,52 @@ final class Participant {
         }
     }
 
-    /** Writes the marker that an operator has chosen for a transaction with an unknown outcome. */
+    /**
+     * An operator's abort or commit, which never overrides a decision. The coordinator aborts an ongoing transaction in all partitions.
+     * Only a transaction with an unknown outcome can be committed, and it ends only in this partition.
+     */
     void declareOutcome(TransactionRange open, boolean committed, Consumer<TransactionReply> callback) {
-        if (open.equals(transactions.findOpenTransaction(open.producerId()))) {
-            appendMarker(new ProducerIdentity(open.producerId(), open.producerEpoch()), committed, callback);
-        } else {
-            callback.accept(TransactionReply.RETRY);
-        }
+        ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
+        TransactionRequest.Reason reason = selectReason(
+                open, committed ? TransactionRequest.Reason.REVIEW : TransactionRequest.Reason.OPERATOR_ABORT);
+        channel.sendRequest(new TransactionRequest.Resolve(producer, leader.getPartitionId(), reason), reply -> {
+            if (!reply.isOutcomeUnknown()) {
+                callback.accept(reply);
+            } else if (!leader.hasEnded() && open.equals(transactions.findOpenTransaction(open.producerId()))) {
+                appendMarker(producer, committed, callback);
+            } else {
+                callback.accept(TransactionReply.RETRY);
+            }
+        });
     }
 
-    private void logUnknownOutcome(TransactionRange open) {
-        if (loop.getMonotonicMs() >= nextWarningMs) {
-            nextWarningMs = loop.getMonotonicMs() + RECHECK_INTERVAL_MS;
-            LOG.warn(
-                    "The transaction of producerId={} blocks read_committed consumers at offset={} of partition={}: a forced election may have removed its outcome; run 'epochlog transaction list'",
-                    open.producerId(),
-                    open.firstOffset(),
-                    leader.getPartitionId());
-        }
+    private TransactionRequest.Reason selectReason(TransactionRange open, TransactionRequest.Reason usualReason) {
+        return mayHaveLostRecords(open) ? TransactionRequest.Reason.FORCED_ELECTION : usualReason;
+    }
+
+    /**
+     * Only an operator can end {@code open}. No later transaction of its producer gets a batch admitted meanwhile, so none needs a
+     * marker here. On a deposed leader, any transaction looks like this.
+     */
+    private void handleUnknownOutcome(TransactionRange open, Consumer<TransactionReply> callback) {
+        leader.confirmLeadership(current -> {
+            if (!current || leader.hasEnded() || !open.equals(transactions.findOpenTransaction(open.producerId()))) {
+                callback.accept(TransactionReply.RETRY);
+                return;
+            }
+            if (unknownOutcomeOffsets.add(open.firstOffset())) {
+                orphanCounter.increment();
+            }
+            if (loop.getMonotonicMs() >= nextWarningMs) {
+                nextWarningMs = loop.getMonotonicMs() + RECHECK_INTERVAL_MS;
+                LOG.warn(
+                        "The transaction of producerId={} blocks read_committed consumers at offset={} of partition={}: a forced election may have removed its outcome; run 'epochlog transaction list'",
+                        open.producerId(),
+                        open.firstOffset(),
+                        leader.getPartitionId());
+            }
+            callback.accept(TransactionReply.ENDED);
+        });
     }
 
     private void completeVerification(ProducerIdentity producer, Verification verification, TransactionReply reply) {
@@ -226,7 +251,8 @@ final class Participant {
         if (open != null) {
             return open.producerEpoch() == producer.epoch()
                     && !mayHaveLostRecords(open)
-                    && UploadedOutcome.findFor(leader, open) == UploadedOutcome.NOT_UPLOADED;
+                    && UploadedOutcome.findFor(leader, open) == UploadedOutcome.NOT_UPLOADED
+                    && !unknownOutcomeOffsets.contains(open.firstOffset());
         }
         Admission admission = admissionsByProducerId.get(producer.producerId());
         return admission != null && admission.producerEpoch() == producer.epoch();

@@ -12,6 +12,7 @@ import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogTransactions;
 import io.epochlog.storage.transaction.TransactionRange;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -43,7 +44,7 @@ public final class Participants {
         orphanCounter = runtime.metrics()
                 .createCounter(
                         "transaction_orphans_total",
-                        "Open transactions that were aborted because their coordinator did not know them.");
+                        "Open transactions whose coordinator did not know their outcome, so that an operator must end them.");
         loop.repeatEveryMs(REVIEW_INTERVAL_MS, () -> {
             participants.values().removeIf(Participant::hasEnded);
             participants.values().forEach(Participant::reviewTransactions);
@@ -94,28 +95,51 @@ public final class Participants {
     }
 
     /**
-     * An operator's abort or commit, which never overrides a decision. The coordinator aborts an ongoing transaction in all partitions.
-     * Only a transaction with an unknown outcome can be committed, and it ends only in this partition.
+     * Precedes the deletion of the records below {@code offset}, so that no transaction commits without its first records. {@code
+     * callback} gets whether none of those can still commit. It runs inside the call if no transaction is open there.
      */
+    public void reportDeletion(PartitionLeader leader, long offset, Consumer<Boolean> callback) {
+        LogTransactions transactions = leader.getLog().getTransactions();
+        if (!transactions.isComplete()) {
+            callback.accept(offset <= leader.getLog().getStableOffset()
+                    || getOrCreateParticipant(leader).isRecomputationStuck());
+            return;
+        }
+        reportDeletions(
+                transactions,
+                transactions.listOpenTransactions().stream()
+                        .filter(open -> open.firstOffset() < offset)
+                        .toList()
+                        .iterator(),
+                callback);
+    }
+
+    /** Sends one report at a time. That of a transaction which has ended meanwhile would apply to its producer's next one. */
+    private void reportDeletions(
+            LogTransactions transactions, Iterator<TransactionRange> remaining, Consumer<Boolean> callback) {
+        while (remaining.hasNext()) {
+            TransactionRange open = remaining.next();
+            if (open.equals(transactions.findOpenTransaction(open.producerId()))) {
+                channel.sendRequest(
+                        TransactionRequest.Resolve.createDeletionReport(
+                                new ProducerIdentity(open.producerId(), open.producerEpoch())),
+                        reply -> {
+                            if (reply.status() == TransactionReply.Status.RETRY || !transactions.isComplete()) {
+                                callback.accept(false);
+                            } else {
+                                reportDeletions(transactions, remaining, callback);
+                            }
+                        });
+                return;
+            }
+        }
+        callback.accept(true);
+    }
+
+    /** See {@link Participant#declareOutcome}. */
     public void endTransaction(
             PartitionLeader leader, TransactionRange open, boolean committed, Consumer<TransactionReply> callback) {
-        ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
-        channel.sendRequest(
-                new TransactionRequest.Resolve(
-                        producer,
-                        leader.getPartitionId(),
-                        committed ? TransactionRequest.Reason.REVIEW : TransactionRequest.Reason.OPERATOR_ABORT),
-                reply -> {
-                    if (reply.status() == TransactionReply.Status.UNKNOWN_OUTCOME && !leader.hasEnded()) {
-                        getOrCreateParticipant(leader).declareOutcome(open, committed, callback);
-                    } else if (reply.status() == TransactionReply.Status.NO_TRANSACTION
-                            && !committed
-                            && !leader.hasEnded()) {
-                        getOrCreateParticipant(leader).resolveTransaction(open, callback);
-                    } else {
-                        callback.accept(reply);
-                    }
-                });
+        getOrCreateParticipant(leader).declareOutcome(open, committed, callback);
     }
 
     private boolean isEnabled() {

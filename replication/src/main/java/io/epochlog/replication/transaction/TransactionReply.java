@@ -23,4 +23,9 @@ public record TransactionReply(Status status, long transactionNumber) {
         /** A forced election of the offsets partition may have removed the decision, so only an operator can end the transaction. */
         UNKNOWN_OUTCOME
     }
+
+    /** Returns whether this answer to a {@code Resolve} leaves the outcome of the partition's open transaction to an operator. */
+    public boolean isOutcomeUnknown() {
+        return status == Status.NO_TRANSACTION || status == Status.UNKNOWN_OUTCOME;
+    }
 }

@@ -6,6 +6,9 @@ import java.util.UUID;
 
 /** A request between the coordinator of a transaction and the leader of one of its partitions. Each can be repeated. */
 public sealed interface TransactionRequest {
+    /** Marks a request that makes a transaction rollback-only. None includes it, so a coordinator of release 0.4.0 changes nothing. */
+    PartitionId REPORT_PARTITION_ID = new PartitionId(new UUID(0, 0), -1);
+
     ProducerIdentity producer();
 
     PartitionId partitionId();
@@ -14,22 +17,28 @@ public sealed interface TransactionRequest {
     @WireTag(1)
     record Verify(ProducerIdentity producer, PartitionId partitionId, String transactionalId, boolean adding)
             implements TransactionRequest {
-        /** No transaction includes it, so a coordinator of release 0.4.0 only refuses the request. */
-        private static final PartitionId REFUSED_BATCH_PARTITION_ID = new PartitionId(new UUID(0, 0), -1);
-
         /** Returns the request that makes the producer's ongoing transaction rollback-only. */
         static Verify createRefusalReport(ProducerIdentity producer, String transactionalId) {
-            return new Verify(producer, REFUSED_BATCH_PARTITION_ID, transactionalId, false);
+            return new Verify(producer, REPORT_PARTITION_ID, transactionalId, false);
         }
 
         public boolean isRefusalReport() {
-            return partitionId.equals(REFUSED_BATCH_PARTITION_ID);
+            return partitionId.equals(REPORT_PARTITION_ID);
         }
     }
 
     /** Asks for the state of a transaction that is open in the partition. */
     @WireTag(2)
-    record Resolve(ProducerIdentity producer, PartitionId partitionId, Reason reason) implements TransactionRequest {}
+    record Resolve(ProducerIdentity producer, PartitionId partitionId, Reason reason) implements TransactionRequest {
+        /** Like {@link Verify#createRefusalReport}, for a leader that is about to delete records of the transaction. */
+        static Resolve createDeletionReport(ProducerIdentity producer) {
+            return new Resolve(producer, REPORT_PARTITION_ID, Reason.REVIEW);
+        }
+
+        public boolean isDeletionReport() {
+            return partitionId.equals(REPORT_PARTITION_ID);
+        }
+    }
 
     /** Why a partition asks. Except for a review, an ongoing transaction is first aborted. Ordinals are sent: append only. */
     enum Reason {

@@ -1,14 +1,18 @@
 package io.epochlog.simulator.check;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction of a simulated producer. Every observation of it, by any client, must imply the same outcome. */
 public final class TransactionAttempt {
     private final int id;
     private final Map<Integer, NavigableMap<Integer, Long>> offsetsByPartitionAndBatch = new TreeMap<>();
+    private final Set<Integer> guessedPartitionIndexes = new HashSet<>();
     private @Nullable TransactionAttempt repetition;
     private @Nullable String commitEvidence;
     private @Nullable String abortEvidence;
@@ -24,8 +28,35 @@ public final class TransactionAttempt {
         return id;
     }
 
+    public boolean isCommitted() {
+        return commitEvidence != null;
+    }
+
+    public boolean isOutcomeUnknown() {
+        return commitSent && commitEvidence == null && abortEvidence == null;
+    }
+
+    /** Notes that an operator aborts it in one partition although no client knows its outcome. */
+    public void recordGuessedAbort(int partitionIndex) {
+        guessedPartitionIndexes.add(partitionIndex);
+    }
+
+    boolean hasGuessedAbort(int partitionIndex) {
+        return guessedPartitionIndexes.contains(partitionIndex);
+    }
+
     public void recordCommitRequest() {
         commitSent = true;
+    }
+
+    /** Notes the start offset of each partition index at the first commit request. */
+    public void recordStartOffsets(IntToLongFunction startOffsets) {
+        offsetsByPartitionAndBatch.forEach((partitionIndex, offsets) -> {
+            long startOffset = startOffsets.applyAsLong(partitionIndex);
+            if (offsets.values().stream().anyMatch(offset -> offset < startOffset)) {
+                recordOutcome(false, "its records below offset=" + startOffset + " were deleted while it was open");
+            }
+        });
     }
 
     public void recordGroupOffset() {

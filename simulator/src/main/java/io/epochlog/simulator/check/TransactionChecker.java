@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** Attributes the transactional batches of one topic to their {@link TransactionAttempt}s. It uses only what clients see. */
 public final class TransactionChecker {
@@ -34,12 +35,14 @@ public final class TransactionChecker {
         attempt.recordBatchOffset(partitionIndex, batchIndex, offset);
     }
 
-    /**
-     * Notes whether a {@code read_committed} consumer delivered or dropped a batch.
-     *
-     * @param forcedEpoch a forced election can have removed the commit marker of a batch from an earlier epoch
-     */
-    public void recordRead(int partitionIndex, RecordBatch batch, boolean delivered, int forcedEpoch) {
+    /** Returns null unless a client has seen a batch at {@code offset}. */
+    public @Nullable TransactionAttempt findAttempt(int partitionIndex, long offset) {
+        Integer attemptId = attemptIdsByPosition.get(new Position(partitionIndex, offset));
+        return attemptId == null ? null : attempts.get(attemptId);
+    }
+
+    /** Notes whether a {@code read_committed} consumer delivered or dropped a batch. */
+    public void recordRead(int partitionIndex, RecordBatch batch, boolean delivered) {
         for (Record record : batch) {
             ByteBuffer value = record.value();
             int attemptId = value == null ? -1 : ~value.getInt();
@@ -51,7 +54,7 @@ public final class TransactionChecker {
                 if (delivered) {
                     attempt.recordOutcome(true, "a consumer delivered " + position);
                     attempt.recordBatchOffset(partitionIndex, batchIndex, position.offset());
-                } else if (batch.partitionLeaderEpoch() >= forcedEpoch) {
+                } else if (!attempt.hasGuessedAbort(partitionIndex)) {
                     attempt.recordOutcome(false, "a consumer dropped " + position);
                 }
             }

@@ -1,7 +1,6 @@
 package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.PromiseViolation;
@@ -135,11 +134,8 @@ public final class ReadCommittedActor extends ClientActor {
         @Override
         public void inspectResponse(SimulatedBroker broker, FetchResponseData response) {
             FetchResponseData.PartitionData partition = getPartition(response);
-            PartitionState state = broker.node().getController().getImage().findPartition(partitionId);
-            int forcedEpoch = Math.max(committed.getForcedEpoch(), state == null ? -1 : state.lastForcedEpoch());
             visitRecordBatches(
-                    partition,
-                    (batch, delivered) -> checker.recordRead(partitionId.index(), batch, delivered, forcedEpoch));
+                    partition, (batch, delivered) -> checker.recordRead(partitionId.index(), batch, delivered));
         }
 
         @Override

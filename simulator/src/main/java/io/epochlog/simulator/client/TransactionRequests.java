@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -102,6 +103,18 @@ public record TransactionRequests(
 
     public static long readOffset(OffsetFetchResponseData response) {
         return response.topics().getFirst().partitions().getFirst().committedOffset();
+    }
+
+    /** Returns an operator's abort or commit. */
+    public WriteTxnMarkersRequestData createMarker(int partitionIndex, boolean committed) {
+        return new WriteTxnMarkersRequestData()
+                .setMarkers(List.of(new WriteTxnMarkersRequestData.WritableTxnMarker()
+                        .setProducerId(producerId)
+                        .setProducerEpoch(epoch)
+                        .setTransactionResult(committed)
+                        .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+                                .setName(topicName)
+                                .setPartitionIndexes(List.of(partitionIndex))))));
     }
 
     /** Returns the error of a response to one of these requests. */

@@ -1,5 +1,7 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.check.TransactionAttempt;
 import io.epochlog.simulator.check.TransactionChecker;
@@ -79,6 +81,12 @@ public final class TransactionalActor extends ClientActor {
             }
             attempt.recordStableGroupOffset(TransactionRequests.readOffset(response));
         });
+    }
+
+    /** Returns the offset below which the controller has committed the deletion of the partition's records. */
+    long findVisibleStartOffset(int partitionIndex) {
+        PartitionState state = cluster.getImage().findPartition(new PartitionId(topic.id(), partitionIndex));
+        return state == null ? 0 : state.getVisibleStartOffset();
     }
 
     void handleFencing(TransactionalProducer instance) {

@@ -264,6 +264,7 @@ final class TransactionalProducer {
         recordEvent("sends EndTxn with committed=" + committed);
         if (committed) {
             owner.recordCommitRequest();
+            owner.recordStartOffsets(actor::findVisibleStartOffset);
         }
         this.<EndTxnResponseData>sendRequest(
                 transactionCoordinator, requests.createEnd(committed), actor.protocolVersion == 1 ? 2 : 5, response -> {

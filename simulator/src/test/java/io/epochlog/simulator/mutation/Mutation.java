@@ -266,6 +266,24 @@ enum Mutation {
             "INVALID_RECORD",
             Patch.overrideResult(
                     "replication.leader.SequencePolicy#isGapInsideTransaction -> hasEpochPerTransaction", true)),
+    FORCED_ELECTION_GUESSES_OUTCOME(
+            "a consumer dropped",
+            Patch.replaceCall(
+                    "replication.transaction.Participant#handleUnknownOutcome -> confirmLeadership",
+                    (code, _) -> code.pop2()
+                            .aload(0)
+                            .aload(1)
+                            .iconst_0()
+                            .aload(2)
+                            .invokevirtual(
+                                    ClassDesc.of("io.epochlog.replication.transaction.Participant"),
+                                    "declareOutcome",
+                                    MethodTypeDesc.ofDescriptor(
+                                            "(Lio/epochlog/storage/transaction/TransactionRange;ZLjava/util/function/Consumer;)V")))),
+    DELETED_BATCH_ALLOWS_COMMIT(
+            "deleted while it was open",
+            Patch.overrideResult(
+                    "groups.transaction.TransactionCoordinator#resolveTransaction -> isDeletionReport", false)),
     FAILOVER_ABANDONS_MARKERS(
             "progress",
             Patch.overrideResult("groups.transaction.TransactionCoordinator#resumeTransactions -> isEnding", false)),
@@ -436,6 +454,10 @@ enum Mutation {
                     R9_UNASSIGNED_REPLICA_IS_NOT_QUARANTINED,
                     FORCED_ELECTION_FORGETS_DELETION,
                     LINEAGE_IGNORED -> profile.hasFaults(FaultKind.FORCED_ELECTION);
+            case FORCED_ELECTION_GUESSES_OUTCOME ->
+                hasFewKinds && profile.withTransactions() && profile.hasFaults(FaultKind.FORCED_ELECTION);
+            case DELETED_BATCH_ALLOWS_COMMIT ->
+                hasFewKinds && profile.withTransactions() && profile.hasFaults(FaultKind.RECORD_DELETION);
             case CACHED_ABORTS_ARE_OMITTED,
                     STORED_ABORTS_ARE_OMITTED,
                     FETCH_PASSES_STABLE_OFFSET,

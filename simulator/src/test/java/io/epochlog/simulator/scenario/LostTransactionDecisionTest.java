@@ -13,8 +13,6 @@ import io.epochlog.simulator.cluster.SimulatedBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
-import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,16 +36,18 @@ final class LostTransactionDecisionTest {
         }
         producer.initProducer();
         producer.writeValue(0, "charge");
-        assertThat(writeMarker(true)).isEqualTo(Errors.INVALID_REQUEST);
+        assertThat(producer.writeMarker(true)).isEqualTo(Errors.INVALID_REQUEST);
         isolateSurvivor();
         scenario.partitionNode(A, LOST_BROKER_IDS);
+        TransactionRequests writer = producer.requests;
         producer.endTransaction(true);
+        producer.requests = writer;
 
         forceElection();
         scenario.runForMs(2 * TransactionScenario.TRANSACTION_TIMEOUT_MS);
 
         assertThat(producer.listStableOffset()).isZero();
-        assertThat(writeMarker(committed)).isEqualTo(Errors.NONE);
+        assertThat(producer.writeMarker(committed)).isEqualTo(Errors.NONE);
         assertThat(producer.listStableOffset()).isEqualTo(2);
         assertThat(producer.readCommitted(0)).isEqualTo(committed ? List.of("charge") : List.of());
     }
@@ -73,6 +73,24 @@ final class LostTransactionDecisionTest {
         producer.writeValue(0, "charge");
         producer.endTransaction(true);
         assertThat(producer.readCommitted(0)).containsExactly("charge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void pendingOffsetsStayUntilAnOperatorEndsThem(boolean committed) {
+        startCluster(2);
+        producer.initProducer();
+        producer.writeGroupOffset(5);
+        TransactionRequests writer = producer.requests;
+        isolateSurvivor();
+        producer.endTransaction(true);
+        producer.requests = writer;
+
+        forceElection();
+
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo("UNSTABLE_OFFSET_COMMIT");
+        assertThat(producer.writeOffsetsMarker(committed)).isEqualTo(Errors.NONE);
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo(committed ? "offset=5" : "offset=-1");
     }
 
     @Test
@@ -123,23 +141,5 @@ final class LostTransactionDecisionTest {
                                 TransactionScenario.GROUP_ID, Map.of(Scenario.PARTITION_ID, 2L), true, replies::add));
         scenario.waitUntil(() -> !replies.isEmpty());
         return replies.getFirst().offsets().get(Scenario.PARTITION_ID);
-    }
-
-    private Errors writeMarker(boolean committed) {
-        var marker = new WriteTxnMarkersRequestData.WritableTxnMarker()
-                .setProducerId(producer.requests.producerId())
-                .setTransactionResult(committed)
-                .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
-                        .setName(Scenario.TOPIC_NAME)
-                        .setPartitionIndexes(List.of(0))));
-        var response = (WriteTxnMarkersResponseData)
-                scenario.connectClient(A).callApi(new WriteTxnMarkersRequestData().setMarkers(List.of(marker)), 1);
-        return Errors.forCode(response.markers()
-                .getFirst()
-                .topics()
-                .getFirst()
-                .partitions()
-                .getFirst()
-                .errorCode());
     }
 }

@@ -6,12 +6,14 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions whose batches or markers a forced election removes. The coordinator is on brokers that stay up. */
@@ -62,13 +64,45 @@ final class TransactionForcedElectionTest {
 
         forceElection(producer.scenario);
 
+        assertThat(producer.listStableOffset()).isZero();
+        assertThat(producer.writeMarker(false)).isEqualTo(Errors.NONE);
         assertThat(producer.listStableOffset()).isPositive();
         assertThat(producer.readCommitted(0)).isEmpty();
     }
 
-    @Test
-    void removedCommitMarkerOfVersion2IsWrittenAgain() {
-        TransactionScenario producer = startCluster(2);
+    /** The coordinator knows only the later transaction, which is ongoing or has ended. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void earlierTransactionThatLostItsCommitMarkerWaitsForAnOperator(int protocolVersion, boolean laterEnded) {
+        TransactionScenario producer = startCluster(protocolVersion);
+        TransactionRequests writer = producer.requests;
+        producer.writeValue(0, "charge");
+        isolateSurvivor(producer.scenario);
+        producer.endTransaction(true);
+        producer.writeValue(protocolVersion == 1 ? 1 : 0, "removed");
+        if (laterEnded) {
+            producer.endTransaction(false);
+        }
+
+        forceElection(producer.scenario);
+
+        assertThat(producer.listStableOffset()).isZero();
+        assertThat(producer.scenario.cluster.getCount("transaction_orphans_total"))
+                .isPositive();
+        producer.requests = TransactionRequests.createUninitialized("processor", "", Scenario.TOPIC_NAME);
+        producer.initProducer();
+        producer.beginTransaction();
+        assertThat(producer.sendValue(0, "blocked").receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
+        producer.endTransaction(false);
+        producer.requests = writer;
+        assertThat(producer.writeMarker(true)).isEqualTo(Errors.NONE);
+        assertThat(producer.readCommitted(0)).containsExactly("charge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void removedCommitMarkerOfOnlyTransactionOfEpochIsWrittenAgain(int protocolVersion) {
+        TransactionScenario producer = startCluster(protocolVersion);
         producer.writeValue(0, "charge");
         isolateSurvivor(producer.scenario);
         producer.endTransaction(true);

@@ -6,10 +6,13 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.TransactionScenario.startProducer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.client.TransactionRequests;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -64,6 +67,29 @@ final class TransactionOffsetHazardsTest {
                         OffsetFetchResponseData.class,
                         response -> "offset=" + TransactionRequests.readOffset(response)))
                 .isEqualTo("offset=7");
+    }
+
+    @Test
+    void operatorFindsAndAbortsTransactionWithOnlyOffsets() {
+        TransactionScenario producer = startProducer(2);
+        producer.writeGroupOffset(5);
+        DescribeProducersRequestData request = new DescribeProducersRequestData();
+        request.topics()
+                .add(new DescribeProducersRequestData.TopicRequest()
+                        .setName(Topic.OFFSETS_TOPIC_NAME)
+                        .setPartitionIndexes(List.of(0)));
+
+        var response =
+                (DescribeProducersResponseData) producer.connectCoordinator().callApi(request, 0);
+
+        assertThat(response.topics().getFirst().partitions().getFirst().activeProducers())
+                .extracting(DescribeProducersResponseData.ProducerState::producerId)
+                .containsExactly(producer.requests.producerId());
+        assertThat(producer.writeOffsetsMarker(true)).isEqualTo(Errors.INVALID_REQUEST);
+        assertThat(producer.writeOffsetsMarker(false)).isEqualTo(Errors.NONE);
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.PRODUCER_FENCED);
+        producer.scenario.runForMs(100);
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=-1");
     }
 
     @Test

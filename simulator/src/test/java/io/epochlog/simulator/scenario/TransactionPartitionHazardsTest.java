@@ -90,7 +90,7 @@ final class TransactionPartitionHazardsTest {
         producer.endTransaction(true);
         producer.writeValue(1, "second");
         TransactionRequest delayed = new TransactionRequest.End(
-                new ProducerIdentity(producer.requests.producerId(), 0), Scenario.PARTITION_ID, 1, true);
+                new ProducerIdentity(producer.requests.producerId(), 0), Scenario.PARTITION_ID, 1L << 32, true);
 
         for (int leaderId : List.of(A, C)) {
             producer.moveLeaders(leaderId);

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A refused batch prevents the commit of its own transaction, and of no later one. */
+/** A refused or deleted batch prevents the commit of its own transaction, and of no later one. */
 final class TransactionRefusalTest {
     private static final String OVERSIZED_VALUE = "x".repeat(2_000);
 
@@ -180,6 +180,41 @@ final class TransactionRefusalTest {
         producer.endTransaction(true);
 
         assertThat(producer.readCommitted(0)).containsExactly("first", "second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void deletionOfItsFirstBatchPreventsTheCommit(int protocolVersion) {
+        TransactionScenario producer = startProducer(protocolVersion);
+        producer.writeValue(0, "debit");
+        producer.writeValue(1, "credit");
+        producer.scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
+
+        assertThat(producer.scenario.connectClient(A).deleteRecords(1)).isEqualTo("logStartOffset=1");
+
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.PRODUCER_FENCED);
+        producer.scenario.runForMs(500);
+        assertThat(producer.readCommitted(1)).isEmpty();
+    }
+
+    @Test
+    void openTransactionExpiresOnlyOnceItCannotCommit() {
+        TransactionScenario producer = new TransactionScenario(
+                2, NodeSettings.FIXED_LEADERS, List.of(3, 4, 5), Map.of("retention.ms", "3000"));
+        ClusterScenario scenario = producer.scenario;
+        producer.initProducer();
+        scenario.commitRecords(A, 1);
+        producer.writeValue(0, "debit");
+        List.of(3, 4, 5).forEach(brokerId -> scenario.getNode(brokerId).pause());
+
+        scenario.runForMs(20_000);
+        assertThat(scenario.getState().getVisibleStartOffset()).isLessThanOrEqualTo(1);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 2);
+        assertThat(scenario.connectClient(A).deleteRecords(2)).isEqualTo("REQUEST_TIMED_OUT");
+
+        List.of(3, 4, 5).forEach(brokerId -> scenario.getNode(brokerId).resume());
+        scenario.waitUntil(() -> scenario.getState().getVisibleStartOffset() == 2);
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.PRODUCER_FENCED);
     }
 
     private static TransactionScenario startProducer(int protocolVersion) {

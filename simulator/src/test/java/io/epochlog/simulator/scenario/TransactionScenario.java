@@ -30,6 +30,8 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -188,6 +190,29 @@ final class TransactionScenario {
     void endTransaction(boolean committed) {
         assertThat(requestEnd(committed)).isEqualTo(Errors.NONE);
         scenario.runForMs(100);
+    }
+
+    /** Ends the transaction in the topic's partition, as an operator. */
+    Errors writeMarker(boolean committed) {
+        return callMarkerApi(connectLeader(), requests.createMarker(0, committed));
+    }
+
+    /** Like {@link #writeMarker}, in the offsets partition. */
+    Errors writeOffsetsMarker(boolean committed) {
+        WriteTxnMarkersRequestData request = requests.createMarker(0, committed);
+        request.markers().getFirst().topics().getFirst().setName(Topic.OFFSETS_TOPIC_NAME);
+        return callMarkerApi(connectCoordinator(), request);
+    }
+
+    private static Errors callMarkerApi(KafkaTestClient client, WriteTxnMarkersRequestData request) {
+        var response = (WriteTxnMarkersResponseData) client.callApi(request, 1);
+        return Errors.forCode(response.markers()
+                .getFirst()
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .errorCode());
     }
 
     /** Returns the offset or the error's name. */
