@@ -4,6 +4,7 @@ import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.protocol.PartitionEntry;
 import io.epochlog.runtime.codec.MalformedDataException;
@@ -45,6 +46,18 @@ final class DeletionValidator {
         return topic.isInternal() || topic.config().mayHaveExpiredRecords()
                 ? Long.MAX_VALUE
                 : state.minLogStartOffset();
+    }
+
+    /**
+     * Returns the highest end of a log that a snapshot may replace without a quarantine. S7: also without a local retention, a leader lacks
+     * uploaded records only after it has checked their objects, as after a restore or under an earlier setting. A forced leader has not checked
+     * those that it never had.
+     */
+    static long getReplacementLimit(MetadataImage image, PartitionLog log) {
+        PartitionState state = image.findPartition(log.getPartitionId());
+        RemotePointer pointer = image.getRemote().getPointer(log.getPartitionId());
+        boolean checked = state != null && log.getEpochHistory().getLastEpoch() >= state.lastForcedEpoch();
+        return Math.max(getLogStartLimit(image, log), checked ? pointer.endOffset() : 0);
     }
 
     /**

@@ -273,6 +273,11 @@ public final class Follower extends PrefetchBatch.Target implements Role {
         }
     }
 
+    private boolean isReplaceable() {
+        return log.getLogEndOffset()
+                <= DeletionValidator.getReplacementLimit(context.controller().getImage(), log);
+    }
+
     private long getLogStartLimit() {
         return DeletionValidator.getLogStartLimit(context.controller().getImage(), log);
     }
@@ -288,7 +293,7 @@ public final class Follower extends PrefetchBatch.Target implements Role {
         DeletionValidator.validateSnapshot(snapshot, log, getEpoch());
         phase = new Downloading();
         endReads();
-        if (log.getLogEndOffset() <= getLogStartLimit()) {
+        if (isReplaceable()) {
             acceptSnapshot(snapshot);
             return;
         }
@@ -346,7 +351,7 @@ public final class Follower extends PrefetchBatch.Target implements Role {
      */
     private boolean requiresQuarantine(LogSnapshot snapshot) {
         context.metrics().prunedEpochLookups.add(isLastEpochPruned(snapshot) ? 1 : 0);
-        return log.getLogEndOffset() > getLogStartLimit()
+        return !isReplaceable()
                 || (context.isOffsetsLog(log.getPartitionId())
                         && log.getEpochHistory().getLastEpoch() < state.lastForcedEpoch())
                 || mayHoldRemovedRecords(snapshot);

@@ -90,6 +90,8 @@ final class RestoredHistoryTest {
         restoreBackup(backup);
         produceRecords(5);
 
+        assertThat(restorable.getCluster().getCount("storage_quarantines_total"))
+                .isZero();
         assertBothTiersHaveExpectedRecords();
     }
 
@@ -247,6 +249,22 @@ final class RestoredHistoryTest {
         restorable.rollBackDisks(backup);
         restorable.awaitHealth();
         produceRecords(40);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    /** The serving leader finds a marker that is within its log, and starts above its local start. */
+    @Test
+    void purgeInAbandonedHistoryDoesNotApplyWhenUploadsAreEnabled() {
+        startCluster(Map.of(), false);
+        produceRecords(30);
+        Backup backup = restorable.createBackup();
+        restorable.alterSettings(UPLOADS);
+        restorable.purgeRecords(20);
+        awaitCollection();
+        restoreBackup(backup);
+
+        restorable.alterSettings(UPLOADS);
 
         assertBothTiersHaveExpectedRecords();
     }

@@ -14,6 +14,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bucket that is stopped or loses objects, and elections and recoveries that lose what it holds. */
 final class TieredStorageFaultTest {
@@ -285,6 +287,50 @@ final class TieredStorageFaultTest {
         scenario.commitRecords(C, 1);
         scenario.waitUntil(() -> tiered.getPointer().endOffset() == scenario.getHighWatermark(C));
         assertThat(scenario.cluster.getCount("storage_quarantines_total")).isEqualTo(2);
+    }
+
+    @Test
+    void followerThatMissedDropsQuarantinesNothingAfterLocalRetentionIsRemoved() {
+        TieredScenario tiered = new TieredScenario(DROPS);
+        ClusterScenario scenario = tiered.scenario;
+        tiered.bucket.setStopped(true);
+        tiered.produceBatches(10);
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> scenario.listIsr().size() == 2);
+        tiered.bucket.setStopped(false);
+        tiered.produceBatches(10);
+        tiered.awaitDrops(A, B);
+        tiered.alterSettings(Map.of("local.retention.bytes", "-2"));
+
+        scenario.recoverBrokers(C);
+
+        assertThat(scenario.cluster.getCount("storage_quarantines_total")).isZero();
+        tiered.assertRecordsAreReadable(0);
+    }
+
+    /** The forced leader never had these records, so it does not check their object. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void followersKeepRecordsWhoseObjectForcedLeaderHasNotChecked() throws IOException {
+        ClusterScenario scenario = Scenario.runSetUp(() -> {
+            TieredScenario tiered =
+                    new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "1000000"));
+            tiered.scenario.partitionNode(C, List.of(A, B));
+            tiered.produceBatches(10);
+            tiered.awaitCompleteBucket();
+            tiered.scenario.checker.getBucketChecker().setSuspended(true);
+            tiered.bucket.getObjects().remove(tiered.listKeys(".data").getFirst());
+            tiered.scenario.forceElection(2, C, A, B);
+            tiered.scenario.simulation.getNetwork().unblockAllLinks();
+            return tiered.scenario;
+        });
+        scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, 100);
+
+        scenario.recoverBrokers(A, B);
+
+        assertThat(scenario.getLog(A).getLogStartOffset() == 0
+                        || scenario.listQuarantinedRanges(A).contains("[0,10)"))
+                .isTrue();
     }
 
     @Test
