@@ -6,8 +6,8 @@
 
 **Cause.** The answer's type did not exist in the version that the command reads, and the codec threw on the state thread.
 
-**Fix.** `OperatorProtocol.encodeResponse` answers with a `Failure` that names the release, for any type that is newer than the client.
+**Fix.** `CommandVersions` answers with a `Failure` that names the release, for any type that is newer than the client.
 
-**Test.** `OperatorVersionTest.responseOfALaterVersionBecomesAFailure`.
+**Test.** `OperatorVersionTest.earlierCommandGetsAFailureForACompactedRange`.
 
 **Cost.** None.

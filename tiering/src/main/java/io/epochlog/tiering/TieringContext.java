@@ -7,6 +7,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FailureGuard;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.runtime.objectstore.ObjectStore;
@@ -42,6 +43,7 @@ final class TieringContext {
     final ObjectCache<ByteBuffer> blocks;
     final BucketClaims claims;
 
+    private final FailureGuard failureGuard;
     private final @Nullable ObjectStore store;
     private @Nullable EventLoop workerLoop;
     private long nextWarningMs = Long.MIN_VALUE;
@@ -53,6 +55,7 @@ final class TieringContext {
         this.store = store;
         this.controller = controller;
         loop = runtime.loop();
+        failureGuard = new FailureGuard(loop, runtime.metrics());
         metrics = new TieringMetrics(runtime.metrics());
         roots = new ObjectCache<>(loop, settings.cacheBytes() / 16, false);
         pages = new ObjectCache<>(loop, settings.cacheBytes() / 16, false);
@@ -102,7 +105,7 @@ final class TieringContext {
         workerLoop.execute(() -> {
             try {
                 result.complete(task.get());
-            } catch (TieringException failure) {
+            } catch (RuntimeException failure) {
                 result.completeExceptionally(failure);
             }
         });
@@ -121,7 +124,7 @@ final class TieringContext {
 
     /**
      * Ends a chain of futures: passes its result to {@code callback}, or null after a failure. A future would swallow the exceptions of bugs, also
-     * those of the callback, so they are thrown again in a task of the loop.
+     * those of the callback, so they go to the {@link FailureGuard}.
      */
     <T> void handleResult(CompletableFuture<T> result, String action, Consumer<@Nullable T> callback) {
         var _ = result.handle((value, failure) -> {
@@ -144,9 +147,7 @@ final class TieringContext {
             return;
         }
         if (!(cause instanceof TieringException || cause instanceof ObjectStoreException)) {
-            loop.execute(() -> {
-                throw new IllegalStateException("cannot " + action, cause);
-            });
+            containOrRethrow(action, cause);
             return;
         }
         metrics.failures.increment();
@@ -155,6 +156,20 @@ final class TieringContext {
             LOG.warn("Cannot {}: {}", action, cause.getMessage());
         } else {
             LOG.debug("Cannot {}: {}", action, cause.getMessage());
+        }
+    }
+
+    /** What must stop the process is thrown in a task of the loop, outside any future. */
+    private void containOrRethrow(String action, Throwable cause) {
+        try {
+            if (!(cause instanceof RuntimeException failure)) {
+                throw new IllegalStateException("cannot " + action, cause);
+            }
+            failureGuard.containUnlessStateIsAffected(action, failure);
+        } catch (RuntimeException fatal) {
+            loop.execute(() -> {
+                throw fatal;
+            });
         }
     }
 

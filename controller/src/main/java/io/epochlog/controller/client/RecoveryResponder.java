@@ -5,6 +5,7 @@ import io.epochlog.controller.protocol.RecoveryMessage;
 import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.Release;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
@@ -50,6 +51,12 @@ final class RecoveryResponder implements PeerListener {
             return;
         }
         MetadataImage image = store.getImage();
+        // Such a command would obtain a promise, and then fail to decode the image.
+        if (connection.getProtocolVersion() < image.getFeatureVersion()) {
+            throw new MalformedDataException("a recovery with protocolVersion=" + connection.getProtocolVersion()
+                    + " cannot read metadata of featureVersion=" + image.getFeatureVersion()
+                    + "; use bin/epochlog of release " + Release.VERSION);
+        }
         int knownGeneration = store.getGeneration();
         // A generation is promised once, so two recoveries cannot both obtain a majority for it.
         boolean promised = query.generation() > knownGeneration;

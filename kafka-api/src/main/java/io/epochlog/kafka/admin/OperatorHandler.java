@@ -3,6 +3,7 @@ package io.epochlog.kafka.admin;
 import io.epochlog.groups.api.GroupService;
 import io.epochlog.kafka.audit.AuditLog;
 import io.epochlog.kafka.common.ApiError;
+import io.epochlog.kafka.operator.CommandVersions;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -46,10 +47,23 @@ public final class OperatorHandler implements RequestDecoder {
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
         OperatorRequest request = OperatorProtocol.REQUEST_CODEC.decode(body);
         int responseVersion = OperatorProtocol.negotiateVersion(header.clientId());
-        return exchange -> handleRequest(
-                request,
-                exchange,
-                response -> exchange.sendBytes(OperatorProtocol.encodeResponse(response, responseVersion)));
+        OperatorResponse refusal = CommandVersions.findRefusal(request, responseVersion);
+        if (refusal != null) {
+            return exchange -> sendResponse(exchange, refusal, responseVersion);
+        }
+        return exchange ->
+                handleRequest(request, exchange, response -> sendResponse(exchange, response, responseVersion));
+    }
+
+    private void sendResponse(Exchange exchange, OperatorResponse response, int version) {
+        try {
+            exchange.sendBytes(OperatorProtocol.encodeResponse(
+                    CommandVersions.refuseIfMisread(
+                            response, version, context.getImage().getFeatureVersion()),
+                    version));
+        } catch (RuntimeException e) {
+            context.failConnection(exchange.getSession(), e);
+        }
     }
 
     private void handleRequest(OperatorRequest request, Exchange exchange, Consumer<OperatorResponse> callback) {

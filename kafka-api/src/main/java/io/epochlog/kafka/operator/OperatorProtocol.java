@@ -1,10 +1,8 @@
 package io.epochlog.kafka.operator;
 
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.runtime.Release;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
-import io.epochlog.runtime.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -45,20 +43,9 @@ public final class OperatorProtocol {
         return suffix.find() ? Math.min(Integer.parseInt(suffix.group(1)), FeatureVersion.LATEST) : FeatureVersion.V1;
     }
 
-    /** Returns the answer to a command that reads only {@code clientVersion}, and would need {@code requiredVersion}. */
-    public static OperatorResponse.Failure createVersionFailure(int clientVersion, int requiredVersion) {
-        return new OperatorResponse.Failure(
-                "this command is from an earlier release, and cannot interpret the cluster's data: it has version="
-                        + clientVersion + ", but needs version=" + requiredVersion + "; use bin/epochlog of release "
-                        + Release.VERSION);
-    }
-
-    /** Encodes a {@code Failure} instead of a response whose type does not exist in {@code version}. */
+    /** Requires that the type of {@code response} exists in {@code version}; see {@link CommandVersions}. */
     public static ByteBuffer encodeResponse(OperatorResponse response, int version) {
-        Since since = response.getClass().getAnnotation(Since.class);
-        ByteBuffer body = RESPONSE_CODEC.encode(
-                since != null && since.value() > version ? createVersionFailure(version, since.value()) : response,
-                version);
+        ByteBuffer body = RESPONSE_CODEC.encode(response, version);
         return version == FeatureVersion.V1
                 ? body
                 : RESPONSE_CODEC.encode(new OperatorResponse.Versioned(version, body));

@@ -9,8 +9,13 @@ import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.Release;
 import io.epochlog.runtime.codec.Since;
+import io.epochlog.storage.api.LogCompaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -62,24 +67,66 @@ class OperatorVersionTest {
     }
 
     @Test
-    void responseOfALaterVersionBecomesAFailure() {
-        for (OperatorResponse response :
-                List.of(new OperatorResponse.RecordChecksum(0, 0, 0, 0, 0, 0), new OperatorResponse.Compacting(0))) {
-            assertThat(OperatorProtocol.RESPONSE_CODEC.decode(
-                            OperatorProtocol.encodeResponse(response, FeatureVersion.V1), FeatureVersion.V1))
-                    .isEqualTo(OperatorProtocol.createVersionFailure(FeatureVersion.V1, FeatureVersion.V4));
-        }
+    void earlierCommandGetsAFailureForACompactedRange() {
+        Topic topic = cluster.createTopic("table", 1);
+        client.produceRecords(topic, 0, 0, 1, 10);
+        cluster.getBroker(1).store().raiseFeatureVersion(FeatureVersion.V4);
+        LogCompaction compaction = cluster.findLog(topic, 0, 1).getCompaction();
+        compaction.setState(compaction.getState().raisePoint(1));
+
+        assertRefused(
+                "epochlog-cli", new OperatorRequest.ChecksumRange(new PartitionId(topic.id(), 0), 0, 1, 1_000), 4);
+    }
+
+    @Test
+    void commandWithoutAVersionCannotInspectAClusterAtFeatureVersion4() {
+        cluster.controller.commitRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        cluster.simulation.runForMs(10);
+
+        assertRefused("epochlog-cli", REQUEST, 4);
+        assertThat(callAsClient("epochlog-cli;version=4", REQUEST)).isInstanceOf(OperatorResponse.Cluster.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"epochlog-cli", "epochlog-cli;version=4"})
+    void earlierCommandCannotReadQuarantines(String clientId) {
+        assertRefused(clientId, new OperatorRequest.ListQuarantineFiles(), 5);
+    }
+
+    @Test
+    void earlierCommandCannotFinalizeAnUpgrade() {
+        assertRefused("epochlog-cli;version=4", new OperatorRequest.FinalizeUpgrade(), FeatureVersion.LATEST);
+        assertThat(cluster.controller.requests).noneMatch(ControllerRequest.FinalizeUpgrade.class::isInstance);
+    }
+
+    private void assertRefused(String clientId, OperatorRequest request, int requiredVersion) {
+        assertThat(callAsClient(clientId, request))
+                .isInstanceOfSatisfying(
+                        OperatorResponse.Failure.class,
+                        failure -> assertThat(failure.message())
+                                .contains("needs version=" + requiredVersion, Release.VERSION));
+    }
+
+    private OperatorResponse callAsClient(String clientId, OperatorRequest request) {
+        OperatorResponse response = exchangeFrames(clientId, request);
+        return response instanceof OperatorResponse.Versioned(int version, ByteBuffer body)
+                ? OperatorProtocol.RESPONSE_CODEC.decode(body, version)
+                : response;
+    }
+
+    private OperatorResponse callAsClient(String clientId) {
+        return exchangeFrames(clientId, REQUEST);
     }
 
     /** Decodes the response as release 0.1.0 does. */
-    private OperatorResponse callAsClient(String clientId) {
+    private OperatorResponse exchangeFrames(String clientId, OperatorRequest request) {
         client.sendFrame(ByteBuffer.allocate(100)
                 .putShort(OperatorProtocol.API_KEY)
                 .putShort((short) 0)
                 .putInt(1)
                 .putShort((short) clientId.length())
                 .put(clientId.getBytes(StandardCharsets.UTF_8))
-                .put(OperatorProtocol.REQUEST_CODEC.encode(REQUEST))
+                .put(OperatorProtocol.REQUEST_CODEC.encode(request))
                 .flip());
         ByteBuffer response = client.receiveFrame();
         assertThat(response.getInt()).isEqualTo(1);
