@@ -57,6 +57,7 @@ final class ApiRegistry implements Session.FrameDecoder {
     /** Serves every stable version of {@code apiKey} that the codec knows. */
     void registerDecoder(ApiKeys apiKey, StartMode startMode, RequestDecoder decoder) {
         Invariants.checkState(rules.hasRule(apiKey), "apiKey=%s has no entry in AccessRules", apiKey);
+        Invariants.checkState(OrderRules.hasRule(apiKey), "apiKey=%s has no entry in OrderRules", apiKey);
         apisByKey.put(
                 apiKey.id,
                 new Api(

@@ -12,6 +12,7 @@ import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -22,6 +23,8 @@ import io.epochlog.replication.api.RecordSummary;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionalBatch;
 import io.epochlog.runtime.StageSampler;
+import io.epochlog.runtime.order.OrderKey;
+import io.epochlog.runtime.order.RequestSender;
 import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.RetryBehavior;
@@ -34,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -235,6 +239,11 @@ final class ProduceOperation implements ResponseFrame {
         private AppendResult.Status leaderStatus = AppendResult.Status.NOT_LEADER;
         private boolean sequenceReused;
         private boolean transactional;
+
+        /** Only for a batch of transaction protocol 1. */
+        private @Nullable OrderedRequest orderedRequest;
+
+        private boolean late;
         private boolean retainable;
         private @Nullable PartitionLeader leader;
         private int sizeBytes;
@@ -296,12 +305,27 @@ final class ProduceOperation implements ResponseFrame {
             transactional = transactionalId != null && TransactionBatches.isTransactional(batch, batch.position());
             if (transactional) {
                 exchange.getSession().getMetadataRequestState().markCoordinatorClient();
+                orderedRequest = epochPerTransaction
+                        ? null
+                        : new OrderedRequest(exchange, ApiKeys.PRODUCE, findRetryKey(entry.topic()));
             }
             if (entry.routes() != null && entry.routes().hasPartition(partitionIndex)) {
                 routeBatch(entry.routes(), batch);
             } else {
                 appendToLeader(batch);
             }
+        }
+
+        private @Nullable OrderKey findRetryKey(Topic topic) {
+            if (!profile.hasBehavior(ClientBehavior.DISCONNECTS_AFTER_TIMEOUT)) {
+                return null;
+            }
+            return OrderKey.createKey(ApiKeys.PRODUCE)
+                    .addPart(topic.name())
+                    .addPart(partitionIndex)
+                    .addPart(producerId)
+                    .addPart(producerEpoch)
+                    .addPart(firstSequence);
         }
 
         private void routeBatch(BatchRoutes topicRoutes, ByteBuffer batch) {
@@ -368,6 +392,16 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         @Override
+        public @Nullable RequestSender findSender() {
+            return orderedRequest == null ? null : orderedRequest.getSender();
+        }
+
+        @Override
+        public void handleLateBatch() {
+            late = true;
+        }
+
+        @Override
         public GapEvidence getGapEvidence() {
             return ProducerIdTags.removeTag(producerId)
                             < owner.context().getImage().getFirstFlaggedProducerId()
@@ -405,6 +439,13 @@ final class ProduceOperation implements ResponseFrame {
             // An idle operation must not keep a deleted topic in memory.
             topicEntry = null;
             routes = null;
+            if (orderedRequest != null) {
+                if (late && leaderStatus != AppendResult.Status.COMMITTED) {
+                    orderedRequest.refuseLateRequest();
+                }
+                orderedRequest = null;
+                late = false;
+            }
             AppendResult.Status status = applyRetryOrder(topic, leaderStatus);
             if (sequenceReused) {
                 logSequenceReuse(topic.name());

@@ -1,5 +1,7 @@
 package io.epochlog.replication.api;
 
+import io.epochlog.runtime.order.RequestOrder;
+import io.epochlog.runtime.order.RequestSender;
 import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.RetryBehavior;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,14 @@ public interface AppendCallback {
     default boolean hasEpochPerTransaction() {
         return false;
     }
+
+    /** Returns null unless a late batch could join a later transaction of its producer epoch. */
+    default @Nullable RequestSender findSender() {
+        return null;
+    }
+
+    /** Precedes the retriable result of a batch that the {@link RequestOrder} has refused. */
+    default void handleLateBatch() {}
 
     default GapEvidence getGapEvidence() {
         return GapEvidence.FLAGGED;

@@ -35,6 +35,7 @@ final class Participant {
     private final PartitionLeader leader;
     private final LogTransactions transactions;
     private final Metrics.Counter orphanCounter;
+    private final ParticipantOrder order;
     private final Map<Long, Admission> admissionsByProducerId = new HashMap<>();
     private final Map<Long, Verification> verificationsByProducerId = new HashMap<>();
 
@@ -55,7 +56,13 @@ final class Participant {
         private int endedEpoch = -1;
     }
 
-    Participant(EventLoop loop, TransactionChannel channel, PartitionLeader leader, Metrics.Counter orphanCounter) {
+    Participant(
+            EventLoop loop,
+            TransactionChannel channel,
+            PartitionLeader leader,
+            ParticipantOrder order,
+            Metrics.Counter orphanCounter) {
+        this.order = order;
         this.loop = loop;
         this.channel = channel;
         this.leader = leader;
@@ -240,7 +247,11 @@ final class Participant {
     /** A batch that is not admitted gets the leader's retriable error, since the leader must note each arrival. */
     private void passToLeader(TransactionalBatch batch) {
         ProducerIdentity producer = batch.getProducer();
-        leader.appendIfAdmitted(batch.bytes(), batch.connectionId(), () -> isAdmitted(producer), batch.callback());
+        leader.appendIfAdmitted(
+                batch.bytes(),
+                batch.connectionId(),
+                () -> isAdmitted(producer) && order.admitBatch(batch),
+                batch.callback());
     }
 
     private boolean isAdmitted(ProducerIdentity producer) {
@@ -259,6 +270,7 @@ final class Participant {
     }
 
     private void admitProducer(ProducerIdentity producer, TransactionReply reply) {
+        order.recordOpening(producer.producerId());
         admissionsByProducerId.put(
                 producer.producerId(),
                 new Admission(producer.epoch(), reply.transactionNumber(), loop.getMonotonicMs()));
@@ -278,6 +290,9 @@ final class Participant {
             return;
         }
         admissionsByProducerId.remove(producer.producerId());
+        if (!committed) {
+            order.recordAbort(producer);
+        }
         Verification running = verificationsByProducerId.get(producer.producerId());
         if (running != null) {
             running.endedEpoch = Math.max(running.endedEpoch, producer.epoch());

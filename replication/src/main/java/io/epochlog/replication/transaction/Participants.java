@@ -10,11 +10,13 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.runtime.order.RequestSender;
 import io.epochlog.storage.api.LogTransactions;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ public final class Participants {
     private final TransactionChannel channel;
     private final MetadataRefresher refresher;
     private final Metrics.Counter orphanCounter;
+    private final ParticipantOrder.Stamps stamps = ParticipantOrder.Stamps.createEmpty();
+    private final Map<PartitionLeader, Long> takeoverNanosByLeader = new WeakHashMap<>();
     private final Map<PartitionId, Participant> participants = new LinkedHashMap<>();
 
     public Participants(
@@ -57,6 +61,7 @@ public final class Participants {
 
     /** Has the transactions that a new leader inherits reviewed. */
     public void handleLeadership(PartitionLeader leader) {
+        getOrRecordTakeoverNanos(leader);
         LogTransactions transactions = leader.getLog().getTransactions();
         if (!transactions.isComplete() || !transactions.listOpenTransactions().isEmpty()) {
             getOrCreateParticipant(leader);
@@ -142,6 +147,20 @@ public final class Participants {
         getOrCreateParticipant(leader).declareOutcome(open, committed, callback);
     }
 
+    /** Returns whether an operator's request of {@code sender} can have been meant for an earlier transaction than {@code open}. */
+    public boolean mayPrecedeTransaction(PartitionLeader leader, TransactionRange open, RequestSender sender) {
+        return createOrder(leader).mayPrecedeOpening(sender, open.producerId());
+    }
+
+    private ParticipantOrder createOrder(PartitionLeader leader) {
+        return new ParticipantOrder(loop, stamps, leader.getPartitionId(), getOrRecordTakeoverNanos(leader));
+    }
+
+    private long getOrRecordTakeoverNanos(PartitionLeader leader) {
+        return takeoverNanosByLeader.computeIfAbsent(
+                leader, _ -> leader.computeTakeoverNanos(loop.getMonotonicNanos()));
+    }
+
     private boolean isEnabled() {
         return controller.getImage().getFeatureVersion() >= FeatureVersion.V4;
     }
@@ -158,7 +177,7 @@ public final class Participants {
     private Participant getOrCreateParticipant(PartitionLeader leader) {
         Participant participant = participants.get(leader.getPartitionId());
         if (participant == null || participant.hasEnded()) {
-            participant = new Participant(loop, channel, leader, orphanCounter);
+            participant = new Participant(loop, channel, leader, createOrder(leader), orphanCounter);
             participants.put(leader.getPartitionId(), participant);
         }
         return participant;

@@ -29,6 +29,11 @@ final class CoordinatorClient {
         lookup = new FindCoordinatorRequestData().setKeyType(type.id()).setKey(key);
     }
 
+    /** Does nothing without a connection to the coordinator. */
+    void sendAbandonedRequest(ApiMessage request, int version) {
+        client.sendAbandonedRequest(brokerId, request, version);
+    }
+
     <R extends ApiMessage> void sendRequest(ApiMessage request, int version, Consumer<R> callback) {
         Runnable retry = () -> sendRequest(request, version, callback);
         if (brokerId < 0) {

@@ -6,6 +6,7 @@ import io.epochlog.testkit.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -167,11 +168,15 @@ public final class SimulatedClient {
 
     /** At times sends a copy of {@code request} that is delayed until the client has timed out, and has gone on to later requests. */
     void sendDelayedCopyAtRandom(int brokerId, ApiMessage request, int version) {
-        BrokerConnection connection = connections.get(brokerId);
-        if (unreliable
-                && connection != null
-                && !connection.isClosed()
-                && simulation.getRandom().nextInt(6) == 0) {
+        if (unreliable && hasOpenConnection(brokerId) && simulation.getRandom().nextInt(6) == 0) {
+            sendAbandonedRequest(brokerId, request, version);
+        }
+    }
+
+    /** Sends {@code request} with a delay, and disconnects. Does nothing without a connection. */
+    void sendAbandonedRequest(int brokerId, ApiMessage request, int version) {
+        if (hasOpenConnection(brokerId)) {
+            BrokerConnection connection = Objects.requireNonNull(connections.get(brokerId));
             long delayMs =
                     simulation.getRandom().nextLong(simulation.getRandom().nextBoolean() ? 100 : 1_000);
             copyArrivalMs = Math.max(copyArrivalMs, simulation.getNowMs() + delayMs);
@@ -179,6 +184,10 @@ public final class SimulatedClient {
             connection.sendRequest(request, (short) version, _ -> {});
             connection.abort();
         }
+    }
+
+    private boolean hasOpenConnection(int brokerId) {
+        return connections.containsKey(brokerId) && !connections.get(brokerId).isClosed();
     }
 
     private long drawDelayNanos() {

@@ -143,28 +143,31 @@ final class TransactionalProducer {
     private void createBatches(TransactionAttempt owner) {
         batchesByPartition.clear();
         for (int remainingCount = random.nextInt(1, 6); remainingCount > 0; remainingCount--) {
-            int partitionIndex = random.nextInt(TransactionalActor.countWrittenPartitions(actor.topic));
-            List<MemoryRecords> batches = batchesByPartition.computeIfAbsent(partitionIndex, _ -> new ArrayList<>());
-            SimpleRecord[] records = new SimpleRecord[random.nextInt(1, 3)];
-            Arrays.setAll(
-                    records,
-                    index -> KeyedRecords.createRecord(
-                            actor.topic,
-                            random,
-                            SimulatedNode.WALL_CLOCK_ORIGIN_MS + actor.simulation.getNowMs(),
-                            TransactionChecker.encodeValue(owner, batches.size(), index, random.nextInt(8, 200)),
-                            false));
-            int sequence =
-                    nextSequencesByPartition.merge(partitionIndex, records.length, Integer::sum) - records.length;
-            batches.add(MemoryRecords.withTransactionalRecords(
-                    Compression.NONE, requests.producerId(), requests.epoch(), sequence, records));
+            appendBatch(owner, random.nextInt(TransactionalActor.countWrittenPartitions(actor.topic)));
         }
+    }
+
+    private MemoryRecords appendBatch(TransactionAttempt owner, int partitionIndex) {
+        List<MemoryRecords> batches = batchesByPartition.computeIfAbsent(partitionIndex, _ -> new ArrayList<>());
+        SimpleRecord[] records = new SimpleRecord[random.nextInt(1, 3)];
+        Arrays.setAll(
+                records,
+                index -> KeyedRecords.createRecord(
+                        actor.topic,
+                        random,
+                        SimulatedNode.WALL_CLOCK_ORIGIN_MS + actor.simulation.getNowMs(),
+                        TransactionChecker.encodeValue(owner, batches.size(), index, random.nextInt(8, 200)),
+                        false));
+        int sequence = nextSequencesByPartition.merge(partitionIndex, records.length, Integer::sum) - records.length;
+        batches.add(MemoryRecords.withTransactionalRecords(
+                Compression.NONE, requests.producerId(), requests.epoch(), sequence, records));
+        return batches.getLast();
     }
 
     private void writeBatches(TransactionAttempt owner) {
         batchesByPartition.forEach((partitionIndex, batches) -> writes.add(new TransactionalWrite(
                 actor, client, owner, partitionIndex, batches, error -> handleWrite(owner, error))));
-        writes.forEach(write -> actor.simulation.scheduleMs(drawStallMs(), write::sendBatches));
+        writes.forEach(write -> actor.simulation.scheduleMs(drawStallMs(4), write::sendBatches));
         if (drawFault(6)) {
             // The delivery timeout.
             actor.simulation.scheduleMs(random.nextInt(random.nextBoolean() ? 10 : 1_000), () -> {
@@ -185,6 +188,8 @@ final class TransactionalProducer {
             writes.clear();
             if (drawFault(8)) {
                 writeOversizedBatch(owner);
+            } else if (actor.protocolVersion == 1 && drawFault(5)) {
+                abandonBatch(owner);
             } else if (random.nextInt(3) == 0) {
                 scheduleEnd(owner);
             } else if (actor.protocolVersion == 1) {
@@ -218,7 +223,23 @@ final class TransactionalProducer {
         writes.getLast().sendBatches();
     }
 
+    /** KafkaJS and librdkafka can abort while a batch is still in the network, and keep their epoch. */
+    private void abandonBatch(TransactionAttempt owner) {
+        int partitionIndex = batchesByPartition.keySet().iterator().next();
+        MemoryRecords batch = appendBatch(owner, partitionIndex);
+        SimulatedClient.KnownLeader leader = client.findLeader(partitionIndex);
+        if (leader != null) {
+            client.sendAbandonedRequest(leader.brokerId(), requests.createProduce(partitionIndex, batch), 10);
+        }
+        endTransaction(owner, false, this::scheduleTransaction);
+    }
+
     private void commitGroupOffset(TransactionAttempt owner) {
+        if (actor.protocolVersion == 1 && drawFault(3)) {
+            groupCoordinator.sendAbandonedRequest(requests.createOffsetCommit(owner.getId()), 3);
+            endTransaction(owner, false, this::scheduleTransaction);
+            return;
+        }
         sendRequest(
                 groupCoordinator, requests.createOffsetCommit(owner.getId()), actor.protocolVersion == 1 ? 3 : 5, _ -> {
                     owner.recordGroupOffset();
@@ -233,11 +254,8 @@ final class TransactionalProducer {
         // Only a commit counts as progress, so a series of voluntary aborts must not use up the time limit.
         boolean commitDue = !actor.faultsActive && actor.simulation.getNowMs() - actor.getLastProgressMs() > 1_000;
         boolean committed = random.nextInt(3) > 0 || commitDue;
-        // A delayed copy from an earlier transaction does the most harm when it arrives just before this one ends.
-        long stallMs =
-                drawFault(2) ? Math.max(0, earlierCopyArrivalMs + 10 - actor.simulation.getNowMs()) : drawStallMs();
         actor.simulation.scheduleMs(
-                stallMs,
+                drawStallMs(2),
                 () -> endTransaction(owner, committed, () -> {
                     if (!committed && actor.protocolVersion == 1 && drawFault(3)) {
                         repeatedAttempt = owner;
@@ -301,6 +319,13 @@ final class TransactionalProducer {
     private void setIdentity(long producerId, short epoch) {
         requests = requests.withIdentity(producerId, epoch);
         nextSequencesByPartition.clear();
+    }
+
+    /** A request of an earlier transaction does the most harm if it arrives just before this one's first batch, or its end. */
+    private long drawStallMs(int meanCopyWaitInterval) {
+        return drawFault(meanCopyWaitInterval)
+                ? Math.max(0, earlierCopyArrivalMs + 10 - actor.simulation.getNowMs())
+                : drawStallMs();
     }
 
     private long drawStallMs() {

@@ -238,6 +238,9 @@ enum Mutation {
     LATE_COMMIT_IS_ACCEPTED(
             "was acknowledged",
             Patch.overrideResult("groups.partition.CoordinatorOrder#checkOffsets -> mayBeLate", false)),
+    LATE_BATCH_IS_ACCEPTED(
+            "transaction",
+            Patch.overrideResult("replication.transaction.ParticipantOrder#admitBatch -> mayBeLate", false)),
     DELAYED_END_IS_ACCEPTED(
             "transaction",
             Patch.overrideResult("groups.partition.CoordinatorOrder#checkAndRecordEnd -> mayBeLate", false)),
@@ -463,6 +466,7 @@ enum Mutation {
                     FETCH_PASSES_STABLE_OFFSET,
                     DELAYED_END_IS_ACCEPTED,
                     DELAYED_OFFSET_COMMIT_IS_ACCEPTED,
+                    LATE_BATCH_IS_ACCEPTED,
                     PENDING_OFFSET_COUNTS_AS_STABLE,
                     ABORTED_OFFSET_TAKES_EFFECT,
                     OLD_INSTANCE_IS_NOT_FENCED,
