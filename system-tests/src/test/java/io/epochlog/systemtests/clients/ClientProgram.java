@@ -35,9 +35,7 @@ enum ClientProgram {
     /** {@code mode} is produce or consume. Skips the test if the client is not installed. */
     TestProcess createProcess(String mode, String bootstrapServers, String topic) {
         TestProcess process = switch (this) {
-            case JAVA_4_CLASSIC -> createJava(Installation.getClassPath(), "4.", "classic");
-            case JAVA_4_CONSUMER_PROTOCOL -> createJava(Installation.getClassPath(), "4.", "consumer");
-            case JAVA_3_9 -> createJava(createOldClassPath(), "3.9.", "classic");
+            case JAVA_4_CLASSIC, JAVA_4_CONSUMER_PROTOCOL, JAVA_3_9 -> createJavaProgram("JavaClient.java");
             case KCAT -> createKcat(mode, bootstrapServers, topic);
             case CONFLUENT_KAFKA -> createScript(ExternalPrograms.requirePython(), "confluent_client.py");
             case KAFKA_PYTHON -> createScript(ExternalPrograms.requirePython(), "kafka_python_client.py");
@@ -56,17 +54,18 @@ enum ClientProgram {
         return new TestProcess(interpreter, DIRECTORY.resolve(fileName).toString());
     }
 
-    private static TestProcess createJava(String classPath, String expectedVersion, String groupProtocol) {
+    /** Only for the Java clients. */
+    TestProcess createJavaProgram(String fileName) {
         return new TestProcess(
                 Installation.getJavaExecutable(),
                 "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC",
                 "-Dlogback.configurationFile=cli-logback.xml",
-                "-Dexpected.version=" + expectedVersion,
-                "-Dgroup.protocol=" + groupProtocol,
+                "-Dexpected.version=" + (this == JAVA_3_9 ? "3.9." : "4."),
+                "-Dgroup.protocol=" + (this == JAVA_4_CONSUMER_PROTOCOL ? "consumer" : "classic"),
                 "-cp",
-                classPath,
-                DIRECTORY.resolve("JavaClient.java").toString());
+                this == JAVA_3_9 ? createOldClassPath() : Installation.getClassPath(),
+                DIRECTORY.resolve(fileName).toString());
     }
 
     /** Maven copies kafka-clients 3.9 to target/kafka-3. Without compression it needs only SLF4J. */

@@ -77,8 +77,6 @@ class ProducerErrorTest {
 
     /** Returns the interpreter of each program, by file name. */
     private static Map<String, TestProcess> createPrograms() {
-        String aiokafkaPython = System.getenv().getOrDefault("EPOCHLOG_TEST_AIOKAFKA_PYTHON", "");
-        assumeTrue(!aiokafkaPython.isEmpty(), "EPOCHLOG_TEST_AIOKAFKA_PYTHON is not set");
         assumeTrue(Files.isDirectory(DIRECTORY.resolveSibling("node_modules")), "npm ci has not run");
         return new TreeMap<>(Map.of(
                 "JavaProducer.java",
@@ -91,7 +89,7 @@ class ProducerErrorTest {
                 "confluent_producer.py",
                 new TestProcess(ExternalPrograms.requirePython()),
                 "aiokafka_producer.py",
-                new TestProcess(aiokafkaPython),
+                new TestProcess(ExternalPrograms.requireAiokafkaPython()),
                 "kafkajs_producer.js",
                 new TestProcess(ExternalPrograms.requireProgram("node"))));
     }
