@@ -39,12 +39,13 @@ public final class ReleasedOffsets {
                     stored == null ? 0 : stored.offset(),
                     request.partial() || requestedOffset <= limit ? Math.min(requestedOffset, limit) : 0);
             // An older index could belong to an earlier protection, whose end would void this release.
-            if (stored == null
+            boolean changed = stored == null
                     ? offset > 0
                     : offset > stored.offset()
                             || (request.metadataIndex() > stored.metadataIndex()
                                     && request.metadataIndex()
-                                            > coordinatorPartition.getTopics().version())) {
+                                            > coordinatorPartition.getTopics().version());
+            if (changed && !request.validatesOnly()) {
                 table.putValue(
                         key,
                         new ReleasedOffset(

@@ -91,6 +91,32 @@ class ReleasedOffsetsTest {
         assertThat(requestRelease(fixture, 100)).isEqualTo(5);
     }
 
+    @ParameterizedTest(name = "partial={0}")
+    @ValueSource(booleans = {false, true})
+    void groupReleasesNothingThatAnotherGroupKeeps(boolean partial) {
+        CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SMALL_LOG_SETTINGS);
+        var topicId = fixture.createTopic("events", 1);
+        OffsetClient billing = new OffsetClient(fixture, "billing", "events", topicId);
+        OffsetClient audit = new OffsetClient(fixture, "audit", "events", topicId);
+        Topic topic = fixture.getImage().findTopic("events");
+        fixture.applyRecords(List.of(new MetadataRecord.PutTopic(
+                topic.id(),
+                topic.name(),
+                topic.config().withProtection("billing", true).withProtection("audit", true))));
+        assertThat(billing.commitOffset(100, 0)).isEqualTo(Errors.NONE);
+        assertThat(audit.commitOffset(20, 0)).isEqualTo(Errors.NONE);
+        PartitionId partitionId = new PartitionId(topic.id(), 0);
+        AtomicLong limit = new AtomicLong(-1);
+
+        fixture.getRetentionChannel()
+                .limitToReleased(Map.of(partitionId, 100L), partial, limits -> limit.set(limits.get(partitionId)));
+        fixture.simulation.runForMs(1_000);
+
+        assertThat(limit).hasValue(partial ? 20 : 0);
+        assertThat(billing.commitOffset(20, 0)).isEqualTo(Errors.NONE);
+        assertThat(billing.commitOffset(19, 0)).isEqualTo(partial ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE);
+    }
+
     private static void setProtection(CoordinatorFixture fixture, boolean enabled) {
         Topic topic = fixture.getImage().findTopic("events");
         fixture.applyRecords(List.of(new MetadataRecord.PutTopic(

@@ -15,6 +15,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -94,10 +95,13 @@ public final class RetentionChannel {
     /** Asks one protected group. See {@link RetentionRequest.Release}. */
     public void requestRelease(
             String groupId, Map<PartitionId, Long> offsets, boolean partial, Consumer<RetentionReply> callback) {
-        calls.sendRequest(
-                new RetentionRequest.Release(
-                        groupId, offsets, partial, controller.getImage().getIndex()),
-                callback);
+        calls.sendRequest(createRelease(groupId, offsets, partial, false), callback);
+    }
+
+    private RetentionRequest createRelease(
+            String groupId, Map<PartitionId, Long> offsets, boolean partial, boolean validatesOnly) {
+        return new RetentionRequest.Release(
+                groupId, offsets, partial, controller.getImage().getIndex(), validatesOnly);
     }
 
     /**
@@ -106,32 +110,57 @@ public final class RetentionChannel {
      */
     public void limitToReleased(
             Map<PartitionId, Long> offsets, boolean partial, Consumer<Map<PartitionId, Long>> callback) {
-        Map<String, Map<PartitionId, Long>> offsetsByGroupId = new TreeMap<>();
-        offsets.forEach((partitionId, offset) -> {
-            Topic topic = controller.getImage().findTopic(partitionId.topicId());
-            if (topic != null) {
-                topic.config()
-                        .protectedGroupIds()
-                        .forEach(groupId -> offsetsByGroupId
-                                .computeIfAbsent(groupId, _ -> new TreeMap<>())
-                                .put(partitionId, offset));
-            }
+        Map<PartitionId, Long> sharedOffsets = new TreeMap<>(offsets);
+        sharedOffsets
+                .keySet()
+                .removeIf(partitionId -> listProtectedGroups(partitionId).size() < 2);
+        // A group cannot be reset below its release, so none releases records that another group keeps.
+        askGroups(sharedOffsets, partial, true, sharedLimits -> {
+            Map<PartitionId, Long> limits = new TreeMap<>(offsets);
+            limits.putAll(sharedLimits);
+            Map<PartitionId, Long> releasable = new TreeMap<>(limits);
+            releasable
+                    .entrySet()
+                    .removeIf(entry ->
+                            partial ? entry.getValue() < 0 : !entry.getValue().equals(offsets.get(entry.getKey())));
+            askGroups(releasable, partial, false, released -> {
+                limits.putAll(released);
+                callback.accept(limits);
+            });
         });
+    }
+
+    private List<String> listProtectedGroups(PartitionId partitionId) {
+        Topic topic = controller.getImage().findTopic(partitionId.topicId());
+        return topic == null ? List.of() : topic.config().protectedGroupIds();
+    }
+
+    private void askGroups(
+            Map<PartitionId, Long> offsets,
+            boolean partial,
+            boolean validatesOnly,
+            Consumer<Map<PartitionId, Long>> callback) {
+        Map<String, Map<PartitionId, Long>> offsetsByGroupId = new TreeMap<>();
+        offsets.forEach((partitionId, offset) -> listProtectedGroups(partitionId)
+                .forEach(groupId -> offsetsByGroupId
+                        .computeIfAbsent(groupId, _ -> new TreeMap<>())
+                        .put(partitionId, offset)));
         Map<PartitionId, Long> limits = new TreeMap<>(offsets);
         Set<String> awaitedGroupIds = new HashSet<>(offsetsByGroupId.keySet());
         if (awaitedGroupIds.isEmpty()) {
             callback.accept(limits);
         }
-        offsetsByGroupId.forEach((groupId, requested) -> requestRelease(groupId, requested, partial, reply -> {
-            requested
-                    .keySet()
-                    .forEach(partitionId ->
-                            limits.merge(partitionId, reply.offsets().getOrDefault(partitionId, -1L), Math::min));
-            awaitedGroupIds.remove(groupId);
-            if (awaitedGroupIds.isEmpty()) {
-                callback.accept(limits);
-            }
-        }));
+        offsetsByGroupId.forEach((groupId, requested) ->
+                calls.sendRequest(createRelease(groupId, requested, partial, validatesOnly), reply -> {
+                    requested
+                            .keySet()
+                            .forEach(partitionId -> limits.merge(
+                                    partitionId, reply.offsets().getOrDefault(partitionId, -1L), Math::min));
+                    awaitedGroupIds.remove(groupId);
+                    if (awaitedGroupIds.isEmpty()) {
+                        callback.accept(limits);
+                    }
+                }));
     }
 
     private int findDestinationBroker(RetentionRequest request) {

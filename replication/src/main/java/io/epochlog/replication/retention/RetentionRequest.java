@@ -1,6 +1,7 @@
 package io.epochlog.replication.retention;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.Map;
 
@@ -11,9 +12,15 @@ public sealed interface RetentionRequest {
      *
      * @param partial whether an offset above the group's committed one releases up to that, instead of nothing
      * @param metadataIndex of an image in which the group protects these topics
+     * @param validatesOnly whether to answer what would be released, without a change
      */
     @WireTag(1)
-    record Release(String groupId, Map<PartitionId, Long> offsets, boolean partial, long metadataIndex)
+    record Release(
+            String groupId,
+            Map<PartitionId, Long> offsets,
+            boolean partial,
+            long metadataIndex,
+            @Since(5) boolean validatesOnly)
             implements RetentionRequest {}
 
     /** Answered with the nonzero bounds of the partitions that the broker leads. */
