@@ -42,6 +42,8 @@ public final class AlterConfigsHandler {
     static final List<String> THROTTLE_KEYS =
             List.of("leader.replication.throttled.rate", "follower.replication.throttled.rate");
 
+    private static final String DIRECTORY_THROTTLE_KEY = "replica.alter.log.dirs.io.max.bytes.per.second";
+
     private final BrokerContext context;
 
     public AlterConfigsHandler(BrokerContext context) {
@@ -203,8 +205,9 @@ public final class AlterConfigsHandler {
         /** The empty {@code name} selects all brokers, which a default for topics needs. */
         private void applyToBrokers(String name) {
             ApiError rateError = findRateError();
-            if (rateError != null) {
-                onError.accept(rateError);
+            ApiError error = rateError == null && name.isEmpty() ? findResetError() : rateError;
+            if (error != null) {
+                onError.accept(error);
                 return;
             }
             applyListEdits(TopicConfig.DEFAULTS.withDefaults(context.getImage().getClusterSettings()));
@@ -231,6 +234,20 @@ public final class AlterConfigsHandler {
                             }
                             barrier.completePart();
                         });
+            }
+        }
+
+        /** A misspelled key would leave its default in force. Kafka's tools also reset rates that this broker lacks. */
+        private @Nullable ApiError findResetError() {
+            try {
+                var _ = ClusterSettings.DEFAULTS.mergeSettings(
+                        Map.of(),
+                        resetKeys.stream()
+                                .filter(key -> !THROTTLE_KEYS.contains(key) && !key.equals(DIRECTORY_THROTTLE_KEY))
+                                .toList());
+                return null;
+            } catch (IllegalArgumentException e) {
+                return new ApiError(Errors.INVALID_CONFIG, String.valueOf(e.getMessage()));
             }
         }
 

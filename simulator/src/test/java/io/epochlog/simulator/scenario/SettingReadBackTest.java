@@ -92,6 +92,17 @@ final class SettingReadBackTest {
         assertThat(describeValues(Type.TOPIC, TOPIC, "retention.ms")).isEqualTo("[-1]");
     }
 
+    @Test
+    void refusesToResetAMisspelledDefault() {
+        assertThat(alterConfigs(createResource(Type.BROKER, "", OpType.DELETE, "log.retenton.ms", "")))
+                .isEqualTo("INVALID_CONFIG");
+
+        // kafka-reassign-partitions.sh deletes this key.
+        String directoryRateKey = "replica.alter.log.dirs.io.max.bytes.per.second";
+        assertThat(alterConfigs(createResource(Type.BROKER, "0", OpType.DELETE, directoryRateKey, "")))
+                .isEqualTo("NONE");
+    }
+
     private void assertReadBack(Type type, String name, String key, String value) {
         assertThat(alterConfigs(createResource(type, name, OpType.SET, key, value)))
                 .as(key)
