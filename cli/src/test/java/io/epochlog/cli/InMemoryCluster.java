@@ -47,6 +47,7 @@ public final class InMemoryCluster implements OperatorTransport {
     public OffsetGaps gaps = OffsetGaps.NONE;
     public boolean writable = true;
     public boolean hidden;
+    public TopicConfig config = TopicConfig.DEFAULTS;
     final Set<Integer> staleBrokerIds = new HashSet<>();
     public Runnable checksumHook = () -> {};
     public int checksumCount;
@@ -93,7 +94,7 @@ public final class InMemoryCluster implements OperatorTransport {
                 new OperatorResponse.TopicState(new Topic(
                         TOPIC_ID,
                         hidden ? HIDDEN_NAME : "events",
-                        TopicConfig.DEFAULTS,
+                        config,
                         List.of(new PartitionState(
                                         List.of(1, 2, 3),
                                         List.of(),

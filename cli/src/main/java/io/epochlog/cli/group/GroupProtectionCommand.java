@@ -157,7 +157,11 @@ public abstract class GroupProtectionCommand implements Runnable {
     public static final class ListCommand extends GroupProtectionCommand {
         @Override
         public void run() {
-            List<Protection> protections = ClusterView.queryCluster(connection, ClusterView::fetchAllTopics).stream()
+            List<Protection> protections = ClusterView.queryCluster(connection, cluster -> {
+                        cluster.requireCurrentMetadata();
+                        return cluster.fetchAllTopics();
+                    })
+                    .stream()
                     .flatMap(topic -> topic.config().protectedGroupIds().stream()
                             .map(groupId -> new Protection(groupId, topic.name())))
                     .toList();

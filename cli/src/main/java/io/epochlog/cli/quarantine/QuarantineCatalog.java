@@ -6,6 +6,7 @@ import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
 import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -74,7 +75,14 @@ public final class QuarantineCatalog {
                                 + " is not a .batches or .segment file with TOPIC_ID-INDEX in its name, nor a .wal or .extent file");
             }
         }
-        cluster.getBrokers().forEach(broker -> addBrokerFiles(broker.identity().brokerId()));
+        for (BrokerState broker : cluster.getBrokers()) {
+            int brokerId = broker.identity().brokerId();
+            addBrokerFiles(brokerId);
+            for (int shardIndex : broker.profile().offlineShardIndexes()) {
+                problems.add(
+                        "cannot read a quarantine: shard " + shardIndex + " of broker " + brokerId + " is offline");
+            }
+        }
     }
 
     List<String> getProblems() {
@@ -132,9 +140,13 @@ public final class QuarantineCatalog {
                     Map<Integer, ReplicaState> replicas =
                             cluster.fetchReplicas(topic, List.of(index)).getOrDefault(index, Map.of());
                     PartitionQuarantine quarantine = new PartitionQuarantine(
-                            selectLeaderLog(state, replicas), gaps.apply(index), listFiles(topic, index));
+                            selectLeaderLog(topic, state, replicas), gaps.apply(index), listFiles(topic, index));
                     replicas.forEach((brokerId, replica) ->
                             quarantine.checkTruncation(brokerId, replica, state.lastForcedEpoch()));
+                    state.replicas().stream()
+                            .filter(brokerId -> !replicas.containsKey(brokerId))
+                            .forEach(brokerId ->
+                                    problems.add(prefix + "broker " + brokerId + " did not report its log"));
                     quarantine.getProblems().forEach(problem -> problems.add(prefix + problem));
                     visitor.visitPartition(topic, index, quarantine);
                 } catch (CommandException | IOException e) {
@@ -161,14 +173,17 @@ public final class QuarantineCatalog {
     }
 
     /** Until its epoch starts, the leader of a forced election can still hold records that it will remove. */
-    private static ReplicaState selectLeaderLog(PartitionState state, Map<Integer, ReplicaState> replicas) {
+    private static ReplicaState selectLeaderLog(
+            Topic topic, PartitionState state, Map<Integer, ReplicaState> replicas) {
         ReplicaState log =
                 state.leader() == null ? null : replicas.get(state.leader().brokerId());
         if (log == null || log.history().isEmpty() || log.history().getLast().epoch() < state.lastForcedEpoch()) {
             throw new CommandException("no leader serves the partition");
         }
-        // R17: no Fetch returns hidden records.
-        long startOffset = Math.max(log.logStartOffset(), Math.min(state.getVisibleStartOffset(), log.highWatermark()));
+        // R17: no Fetch returns hidden records. With remote storage, a Fetch also returns those below the local start.
+        long startOffset = Math.max(
+                topic.config().isRemoteStorageEnabled() ? 0 : log.logStartOffset(),
+                Math.min(state.getVisibleStartOffset(), log.highWatermark()));
         return new ReplicaState(
                 log.partitionId(),
                 log.history(),

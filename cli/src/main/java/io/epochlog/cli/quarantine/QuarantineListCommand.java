@@ -33,7 +33,7 @@ import picocli.CommandLine.Mixin;
             "0:complete",
             "1:failed",
             "2:invalid arguments",
-            "3:incomplete: a broker, file or partition was unavailable"
+            "3:incomplete: a broker, shard, file or partition was unavailable"
         })
 final class QuarantineListCommand implements Callable<Integer> {
     @Mixin

@@ -5,6 +5,7 @@ import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.Table;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import java.io.PrintWriter;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long remainingBytes, List<Move> partitions) {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** {@code changingShard} lists the brokers whose replica has yet to move to another shard. {@code unreachable} lists those and the added brokers that did not answer, for which the move is waiting. */
+    /** {@code changingShard} lists the brokers whose replica has yet to move to another shard. {@code unreachable} lists those and the added brokers that did not answer, and the ISR if none of it did; the move is waiting for them. */
     public record Move(
             String topic,
             int partition,
@@ -151,6 +152,15 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
                 ReplicaState replica = replicas.get(brokerId);
                 remainingBytes += findLargestSize(replicas) - (replica == null ? 0 : replica.sizeBytes());
             }
+            // Without a member's size, the remaining bytes are too low.
+            List<Integer> memberIds =
+                    state.isr().stream().map(BrokerIncarnation::brokerId).toList();
+            List<Integer> unreachableIds = Stream.concat(
+                            Stream.concat(addedIds.stream(), changingIds.stream())
+                                    .filter(brokerId -> cluster.getFailure(brokerId) != null),
+                            memberIds.stream().anyMatch(replicas::containsKey) ? Stream.empty() : memberIds.stream())
+                    .distinct()
+                    .toList();
             moves.add(new Move(
                     topicName,
                     index,
@@ -158,10 +168,7 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
                     reassignment.removingReplicas(),
                     changingIds,
                     remainingBytes,
-                    Stream.concat(addedIds.stream(), changingIds.stream())
-                            .distinct()
-                            .filter(brokerId -> cluster.getFailure(brokerId) != null)
-                            .toList()));
+                    unreachableIds));
         });
         return moves;
     }

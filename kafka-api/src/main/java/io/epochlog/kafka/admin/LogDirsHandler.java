@@ -3,14 +3,17 @@ package io.epochlog.kafka.admin;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.ShardCall;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.file.DataDirectory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -54,11 +57,23 @@ public final class LogDirsHandler {
                                 .forEach((partitionId, sizeBytes) ->
                                         sizesBytes.merge(partitionId, sizeBytes, Long::sum));
                     }
-                    exchange.sendResponse(new DescribeLogDirsResponseData()
-                            .setResults(sizesByDirectory.entrySet().stream()
-                                    .map(entry -> describeDirectory(entry.getKey(), entry.getValue()))
-                                    .toList()));
+                    List<DescribeLogDirsResult> results = new ArrayList<>();
+                    sizesByDirectory.forEach((directory, sizes) -> results.add(describeDirectory(directory, sizes)));
+                    results.addAll(describeOfflineShards());
+                    exchange.sendResponse(new DescribeLogDirsResponseData().setResults(results));
                 });
+    }
+
+    /** The entry of {@code data.directory} that held such a shard can be unknown. */
+    private List<DescribeLogDirsResult> describeOfflineShards() {
+        BrokerState broker = context.getImage().findBroker(context.runtime().nodeId());
+        return broker == null
+                ? List.of()
+                : broker.profile().offlineShardIndexes().stream()
+                        .map(shardIndex -> new DescribeLogDirsResult()
+                                .setLogDir(DataDirectory.getShardDirectory(shardIndex))
+                                .setErrorCode(Errors.KAFKA_STORAGE_ERROR.code()))
+                        .toList();
     }
 
     private static StoreSizes measureLogs(BrokerContext shard, DescribeLogDirsRequestData request) {

@@ -67,6 +67,10 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
             }
             SortedMap<Integer, Path> paths = mapShardPaths(indexesByEntry);
             int shardCount = policy.selectCount(Math.max(recordedCount, paths.isEmpty() ? 1 : paths.lastKey() + 1));
+            for (Path path : paths.subMap(Math.min(shardCount, recordedCount), recordedCount)
+                    .values()) {
+                requireEmptyQuarantine(path, firstDisk.getRoot());
+            }
             // An absent entry can be a disk that is not mounted, and is created only if no shard may be on it.
             boolean shardsMissing = IntStream.range(1, Math.min(recordedCount, shardCount))
                     .anyMatch(index -> !paths.containsKey(index));
@@ -202,6 +206,17 @@ public record ShardDirectories(int shardCount, SortedMap<Integer, FileDisk> disk
                 shardIndex,
                 markers);
         return null;
+    }
+
+    /** The quarantine commands see only the shards below {@code shard.count}. */
+    private static void requireEmptyQuarantine(Path removedShard, Path firstShard) {
+        Path quarantine = removedShard.resolve(DataDirectory.QUARANTINE);
+        if (probeDisk(quarantine, () -> Files.isDirectory(quarantine) && hasFiles(quarantine))
+                .orElse(false)) {
+            throw new OperatorException(
+                    "shard.count excludes " + removedShard + ", which has quarantined files; move them from "
+                            + quarantine + " to " + firstShard.resolve(DataDirectory.QUARANTINE));
+        }
     }
 
     private static Path getMarkerPath(Path directory) {

@@ -131,6 +131,18 @@ class ShardDirectoriesTest {
     }
 
     @Test
+    void refusesToRemoveAShardWithQuarantinedFiles() throws IOException {
+        var _ = openDirectories(_ -> 2);
+        Path quarantine = Files.createDirectories(first.resolve("shard-1").resolve(DataDirectory.QUARANTINE));
+        Path file = Files.createFile(quarantine.resolve("removed.batches"));
+
+        assertThatThrownBy(() -> openDirectories(_ -> 1)).hasMessageContaining("has quarantined files");
+
+        Files.delete(file);
+        assertThat(openDirectories(_ -> 1).shardCount()).isEqualTo(1);
+    }
+
+    @Test
     void refusedCountCreatesNoShard() {
         assertThatThrownBy(() -> openDirectories(_ -> {
                     throw new OperatorException("refused");
