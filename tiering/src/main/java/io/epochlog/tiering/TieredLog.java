@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** The {@link RemoteLog} of one leadership. It only reads; {@link Uploader} and {@link LogMaintenance} change the bucket. */
@@ -141,14 +142,7 @@ final class TieredLog implements RemoteLog {
                 || leader.getLog().getLogStartOffset() <= leader.getDeletedOffset()) {
             return 0;
         }
-        CompletableFuture<Long> offset = objects.loadRoot(getPointer()).thenCompose(root -> {
-            long endBytes = root.entries().getLast().cumulativeBytes();
-            return findDueEnd(
-                    root.entries(),
-                    entry -> entry.stampMs() <= maxStampMs
-                            || (retentionBytes >= 0 && endBytes - entry.cumulativeBytes() >= retentionBytes),
-                    0);
-        });
+        CompletableFuture<Long> offset = loadRetentionOffset(maxStampMs, retentionBytes);
         // A search that has to load pages only fills the cache for the next call.
         retentionSearchRunning = true;
         context.handleResult(
@@ -156,6 +150,30 @@ final class TieredLog implements RemoteLog {
                 "apply the retention of partition=" + leader.getPartitionId(),
                 _ -> retentionSearchRunning = false);
         return offset.exceptionally(_ -> 0L).getNow(0L);
+    }
+
+    @Override
+    public void searchRetentionOffset(long maxStampMs, long retentionBytes, LongConsumer callback) {
+        if (getPointer().isEmpty() || getPointer().isLimited()) {
+            callback.accept(-1);
+            return;
+        }
+        context.handleResult(
+                loadRetentionOffset(maxStampMs, retentionBytes)
+                        .applyToEither(context.awaitDelay(LOOKUP_TIMEOUT_MS).thenApply(_ -> -1L), offset -> offset),
+                "preview the retention of partition=" + leader.getPartitionId(),
+                offset -> callback.accept(offset == null ? -1 : offset));
+    }
+
+    private CompletableFuture<Long> loadRetentionOffset(long maxStampMs, long retentionBytes) {
+        return objects.loadRoot(getPointer()).thenCompose(root -> {
+            long endBytes = root.entries().getLast().cumulativeBytes();
+            return findDueEnd(
+                    root.entries(),
+                    entry -> entry.stampMs() <= maxStampMs
+                            || (retentionBytes >= 0 && endBytes - entry.cumulativeBytes() >= retentionBytes),
+                    0);
+        });
     }
 
     /** Returns whether every record below {@code offset} is deleted or in the bucket. */

@@ -5,15 +5,19 @@ import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.launcher.Polling;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.setting.TopicSetting;
 import java.io.Console;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -30,6 +34,9 @@ import picocli.CommandLine.Spec;
 public final class SettingChangeOptions {
     private static final List<TopicSetting> DELETING_SETTINGS =
             List.of(TopicSetting.RETENTION_MS, TopicSetting.RETENTION_BYTES, TopicSetting.CLEANUP_POLICY);
+
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Option(names = "--config", paramLabel = "KEY=VALUE", description = "Setting to change. Repeatable.")
     List<String> settingTexts = new ArrayList<>();
@@ -84,34 +91,61 @@ public final class SettingChangeOptions {
                         .anyMatch(setting -> key.strip().endsWith(setting.getKey())));
     }
 
-    /** Returns null if every live broker has answered that nothing would be deleted. */
+    /** Returns null if every affected partition's leader has answered that nothing would be deleted. */
     private @Nullable String describeDeletions(ConnectionOptions connection, @Nullable String topicName) {
         OperatorRequest request = new OperatorRequest.PreviewSettings(topicName, parseSettings(), resetKeys);
         try {
-            Map<String, Long> recordCounts =
-                    ClusterView.queryCluster(connection, cluster -> sumRecordCounts(cluster, request));
-            return recordCounts.isEmpty()
-                    ? null
-                    : "the change deletes up to "
-                            + recordCounts.entrySet().stream()
-                                    .map(entry -> entry.getValue() + " records of " + entry.getKey())
-                                    .collect(Collectors.joining(", "));
+            return ClusterView.queryCluster(
+                            connection, cluster -> Optional.ofNullable(describeDeletions(cluster, request)))
+                    .orElse(null);
         } catch (CommandException | ClusterAuthorizationException e) {
             return "cannot tell whether the change deletes records: " + e.getMessage();
         }
     }
 
-    private static Map<String, Long> sumRecordCounts(ClusterView cluster, OperatorRequest request) {
-        Map<String, Long> recordCounts = new TreeMap<>();
+    /** Throws unless all affected partitions were counted. */
+    static @Nullable String describeDeletions(ClusterView cluster, OperatorRequest request) {
+        cluster.requireCurrentMetadata();
+        OperatorResponse.Deletions deletions = Polling.pollUntil(
+                ELECTION_TIMEOUT,
+                POLL_INTERVAL,
+                () -> fetchDeletions(cluster, request),
+                result -> listUncountedPartitions(result).isEmpty());
+        List<String> uncountedNames = listUncountedPartitions(deletions);
+        if (!uncountedNames.isEmpty()) {
+            throw new CommandException("the leader or the bucket of " + uncountedNames.size()
+                    + " partitions is unavailable, such as " + uncountedNames.getFirst());
+        }
+        return deletions.recordCounts().isEmpty()
+                ? null
+                : "the change deletes up to "
+                        + deletions.recordCounts().entrySet().stream()
+                                .map(entry -> entry.getValue() + " records of " + entry.getKey())
+                                .collect(Collectors.joining(", "));
+    }
+
+    private static OperatorResponse.Deletions fetchDeletions(ClusterView cluster, OperatorRequest request) {
+        List<OperatorResponse.Deletions> parts = new ArrayList<>();
         for (BrokerState broker : cluster.getBrokers()) {
             int brokerId = broker.identity().brokerId();
             if (cluster.askBroker(brokerId, request) instanceof OperatorResponse.Deletions deletions) {
-                deletions.recordCounts().forEach((name, count) -> recordCounts.merge(name, count, Long::sum));
+                parts.add(deletions);
             } else if (broker.live()) {
                 throw new CommandException("broker " + brokerId + " did not answer");
             }
         }
-        return recordCounts;
+        return OperatorResponse.Deletions.mergeParts(parts);
+    }
+
+    private static List<String> listUncountedPartitions(OperatorResponse.Deletions deletions) {
+        List<String> names = new ArrayList<>();
+        deletions.partitionCounts().forEach((name, partitionCount) -> {
+            Set<Integer> countedIndexes = Set.copyOf(deletions.countedIndexes().getOrDefault(name, List.of()));
+            IntStream.range(0, partitionCount)
+                    .filter(index -> !countedIndexes.contains(index))
+                    .forEach(index -> names.add(name + "-" + index));
+        });
+        return names;
     }
 
     /** Unlike JDK 22 to 24, JDK 25 has no console without a terminal. */

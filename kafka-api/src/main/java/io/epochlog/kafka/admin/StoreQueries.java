@@ -16,8 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,14 +60,9 @@ record StoreQueries(Session session, Consumer<OperatorResponse> callback) {
 
     void previewSettings(OperatorRequest.PreviewSettings preview) {
         mergeResponses(
-                (context, reply) -> reply.accept(new SettingsPreview(context, preview).listDeletions()),
+                (context, reply) -> new SettingsPreview(context, preview).listDeletions(reply),
                 OperatorResponse.Deletions.class,
-                parts -> {
-                    Map<String, Long> recordCounts = new TreeMap<>();
-                    parts.forEach(part ->
-                            part.recordCounts().forEach((name, count) -> recordCounts.merge(name, count, Long::sum)));
-                    return new OperatorResponse.Deletions(recordCounts);
-                });
+                OperatorResponse.Deletions::mergeParts);
     }
 
     void checksumRange(OperatorRequest.ChecksumRange range) {

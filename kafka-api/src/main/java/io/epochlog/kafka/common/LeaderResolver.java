@@ -47,6 +47,12 @@ public final class LeaderResolver {
                 : null;
     }
 
+    /** R17: returns the serving leadership also of a hidden topic, whose records no client may get. */
+    public @Nullable PartitionLeader findStoredLeader(PartitionId partitionId) {
+        PartitionLeader leader = replicas.findLeader(partitionId);
+        return leader != null && leader.isServing() ? leader : null;
+    }
+
     /** F2: returns the follower if its epoch is the one that the client named. */
     public @Nullable PartitionFollower findFollower(@Nullable Topic topic, int partitionIndex, int clientEpoch) {
         return topic != null && isVisible(topic)

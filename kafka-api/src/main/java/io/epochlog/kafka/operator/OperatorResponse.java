@@ -11,8 +11,10 @@ import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import io.epochlog.storage.api.QuarantineDirectory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to an {@link OperatorRequest}. */
@@ -104,9 +106,31 @@ public sealed interface OperatorResponse {
     @WireTag(300)
     record ClusterVersion(int featureVersion) implements OperatorResponse {}
 
-    /** By topic name, how many records of the partitions that the broker leads would expire, or become subject to compaction. */
+    /**
+     * What a change of settings would delete, by qualified topic name.
+     *
+     * @param recordCounts how many records of the partitions that the broker leads would expire, or become subject to compaction
+     * @param partitionCounts those of all topics whose limit is lowered, or that become compacted
+     * @param countedIndexes the partitions that {@code recordCounts} covers
+     */
     @WireTag(440)
-    record Deletions(Map<String, Long> recordCounts) implements OperatorResponse {}
+    record Deletions(
+            Map<String, Long> recordCounts,
+            @Since(5) Map<String, Integer> partitionCounts,
+            @Since(5) Map<String, List<Integer>> countedIndexes)
+            implements OperatorResponse {
+        public static Deletions mergeParts(List<Deletions> parts) {
+            Deletions sum = new Deletions(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+            for (Deletions part : parts) {
+                part.recordCounts.forEach((name, count) -> sum.recordCounts.merge(name, count, Long::sum));
+                part.partitionCounts.forEach((name, count) -> sum.partitionCounts.merge(name, count, Math::max));
+                part.countedIndexes.forEach((name, indexes) -> sum.countedIndexes
+                        .computeIfAbsent(name, _ -> new ArrayList<>())
+                        .addAll(indexes));
+            }
+            return sum;
+        }
+    }
 
     @WireTag(442)
     record ReleasedOffsets(Map<PartitionId, Long> offsets) implements OperatorResponse {}

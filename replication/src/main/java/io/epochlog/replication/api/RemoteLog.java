@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One leadership's view of its partition's records in the bucket. The local log's start is then only the <i>local start</i>, and the records from
@@ -38,6 +39,9 @@ public interface RemoteLog {
 
     /** S8: returns the end of the last object that has no stamp above {@code maxStampMs}, or that {@code retentionBytes} follow; 0 if unknown. */
     long findRetentionOffset(long maxStampMs, long retentionBytes);
+
+    /** Like {@link #findRetentionOffset}, but loads the index. {@code callback} runs within a few seconds, and gets -1 if the result is unknown. */
+    void searchRetentionOffset(long maxStampMs, long retentionBytes, LongConsumer callback);
 
     /** Consecutive batches in memory. */
     interface Block {
