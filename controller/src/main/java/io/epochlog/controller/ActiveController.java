@@ -164,7 +164,7 @@ final class ActiveController {
         hiddenData = new HiddenDataRelease(
                 metrics, detector::getObservedMs, retentionTime::getTimeOrZeroMs, settings.batchRecordLimit());
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
-        fencing = new WriteFencing(reports, exits);
+        fencing = new WriteFencing(reports, exits, runtime.loop()::getMonotonicMs);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         rollbackGuard = new RollbackGuard(reports, detector, elections, settings.batchRecordLimit());
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);

@@ -204,7 +204,9 @@ final class BrokerSession {
             pushDeltas();
         }
         // R10: the confirmation must end before this broker can time out.
-        long maxValidityMs = controller.getSettings().failureDetection().sessionTimeoutMs() * 4 / 5;
+        long maxValidityMs = controller.getDetector().mayConfirm(heartbeat.walStallMs())
+                ? controller.getSettings().failureDetection().sessionTimeoutMs() * 4 / 5
+                : 0;
         long confirmedMs = heartbeat.sentMs() - Math.max(0, ControllerChannel.RECENT_CONFIRMATION_MS - maxValidityMs);
         RetentionTimeSample retentionTime = image.getRetentionCheckpoint().inUse()
                 ? new RetentionTimeSample(

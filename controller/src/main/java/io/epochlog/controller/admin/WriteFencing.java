@@ -11,6 +11,7 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,9 +38,11 @@ public final class WriteFencing {
     private final BrokerReports reports;
 
     private final ExitEvidence exits;
+    private final LongSupplier clockMs;
     private final List<Waiter> waiters = new ArrayList<>();
 
-    public WriteFencing(BrokerReports reports, ExitEvidence exits) {
+    public WriteFencing(BrokerReports reports, ExitEvidence exits, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.reports = reports;
 
         this.exits = exits;
@@ -123,7 +127,7 @@ public final class WriteFencing {
 
     /** Runs {@code onFenced}, or {@code onFailure} once all members of an ISR that is not fenced have failed. */
     public void awaitFencing(PutPendingDeletion deletion, Runnable onFenced, Consumer<ControllerReply> onFailure) {
-        waiters.add(new Waiter(deletion, onFenced, onFailure));
+        waiters.add(new Waiter(deletion, clockMs.getAsLong(), onFenced, onFailure));
     }
 
     public void runRound(WriteBatch batch) {
@@ -140,6 +144,9 @@ public final class WriteFencing {
     private boolean tryComplete(WriteBatch batch, Waiter waiter) {
         PutPendingDeletion deletion = waiter.deletion();
         if (!deletion.equals(batch.getState().getPendingDeletions().get(deletion.topicName()))) {
+            if (mayServeReads(batch.getState(), waiter)) {
+                return false;
+            }
             batch.addCommitCallback(waiter.onFenced());
             return true;
         }
@@ -155,6 +162,16 @@ public final class WriteFencing {
             batch.addCommitCallback(() -> waiter.onFailure().accept(e.getReply()));
             return true;
         }
+    }
+
+    /** R10: a leader that lacks the change answers Fetch without asking its ISR, until its last confirmation expires. */
+    private boolean mayServeReads(ControllerState state, Waiter waiter) {
+        Set<BrokerIncarnation> informedMembers =
+                listInformedMembers(state, waiter.deletion().previousIndex() + 1);
+        return clockMs.getAsLong() - waiter.startMs() < ControllerChannel.RECENT_CONFIRMATION_MS
+                && waiter.deletion().isrs().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(member -> state.getImage().isLive(member) && !informedMembers.contains(member));
     }
 
     private List<List<BrokerIncarnation>> listPossibleIsrs(ControllerState state, List<PartitionState> partitions) {
@@ -282,5 +299,6 @@ public final class WriteFencing {
         return broker != null && broker.identity().equals(member);
     }
 
-    private record Waiter(PutPendingDeletion deletion, Runnable onFenced, Consumer<ControllerReply> onFailure) {}
+    private record Waiter(
+            PutPendingDeletion deletion, long startMs, Runnable onFenced, Consumer<ControllerReply> onFailure) {}
 }

@@ -121,6 +121,9 @@ public final class FailureDetector {
         health.lastHeardMs = observedMs;
         health.ended = false;
         health.walStallMs = walStallMs;
+        if (mayConfirm(walStallMs)) {
+            health.lastConfirmedMs = observedMs;
+        }
 
         if (isStalling(health)) {
             // The next write must have time to stall too before the disk counts as healthy.
@@ -134,6 +137,11 @@ public final class FailureDetector {
                         shardIndex, store.walPosition(), BinaryOperator.maxBy(WalPosition::compareTo));
             }
         });
+    }
+
+    /** R10: a stalled broker keeps sending heartbeats, and its confirmation must expire before it fails. */
+    public boolean mayConfirm(long walStallMs) {
+        return walStallMs <= settings.walStallTimeoutMs() / 3;
     }
 
     /** A closed connection alone proves nothing; a refused reconnect shows that the process is out of service. */
@@ -197,7 +205,7 @@ public final class FailureDetector {
             return "its process has ended";
         } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
-        } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs) {
+        } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs && !mayAnswerAsLeader(broker)) {
             return "it has been unable to append for " + health.walStallMs + " ms";
         }
         return null;
@@ -208,7 +216,7 @@ public final class FailureDetector {
         Health health = findHealth(broker);
         return health != null
                 && broker.live()
-                && observedMs - health.lastHeardMs
+                && observedMs - health.lastConfirmedMs
                         <= ControllerChannel.RECENT_CONFIRMATION_MS + settings.tickIntervalMs()
                 && !exits.hasEnded(committedState.get(), broker.identity());
     }
@@ -322,6 +330,7 @@ public final class FailureDetector {
         private final Map<Integer, WalPosition> walPositions = new TreeMap<>();
         private final BitSet fullShards = new BitSet();
         private long lastHeardMs;
+        private long lastConfirmedMs;
         private long healthySinceMs;
         private long lastProbeMs = NEVER_MS;
         private long lastHandOverMs = NEVER_MS;
@@ -335,6 +344,7 @@ public final class FailureDetector {
         Health(long incarnation, long lastHeardMs, long healthySinceMs) {
             this.incarnation = incarnation;
             this.lastHeardMs = lastHeardMs;
+            lastConfirmedMs = lastHeardMs;
             this.healthySinceMs = healthySinceMs;
         }
     }

@@ -11,6 +11,7 @@ import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
@@ -62,7 +63,7 @@ public final class DeleteRecordsHandler {
 
     private void executeIfAwaited(
             Exchange exchange, DeleteRecordsRequestData request, Map<PartitionLeader, Long> arrivalOffsets) {
-        Consumer<Boolean> executeRequest = _ -> {
+        Consumer<Boolean> executeRequest = imageCurrent -> {
             DeleteRecordsResponseData response = new DeleteRecordsResponseData();
             ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
             CompletionBarrier barrier = new CompletionBarrier(() -> {
@@ -93,10 +94,17 @@ public final class DeleteRecordsHandler {
                     ChangeSender sender = (change, callback) -> call.continueOnOrigin(() ->
                             forwarder.sendChange(change, reply -> call.continueOnOwner(() -> callback.accept(reply))));
                     call.start(() -> new DeleteRecordsHandler(call.owner())
-                            .startDeletion(topic, partition, arrivalOffsets, sender, result, call.replyTo(error -> {
-                                result.setErrorCode(error.code());
-                                barrier.completePart();
-                            })));
+                            .startDeletion(
+                                    topic,
+                                    imageCurrent,
+                                    partition,
+                                    arrivalOffsets,
+                                    sender,
+                                    result,
+                                    call.replyTo(error -> {
+                                        result.setErrorCode(error.code());
+                                        barrier.completePart();
+                                    })));
                 }
             }
             barrier.completePart();
@@ -128,6 +136,7 @@ public final class DeleteRecordsHandler {
 
     private void startDeletion(
             @Nullable Topic topic,
+            boolean imageCurrent,
             DeleteRecordsPartition partition,
             Map<PartitionLeader, Long> arrivalOffsets,
             ChangeSender forwarder,
@@ -140,13 +149,21 @@ public final class DeleteRecordsHandler {
         } else if (leader == null) {
             callback.accept(
                     context.leaders().explainRefusal(topic, partition.partitionIndex(), LeaderResolver.NO_EPOCH));
-        } else if (isKnownCommitted(leader, partition.offset())) {
-            commitDeletion(leader, partition.offset(), arrivalOffsets, forwarder, result, callback);
         } else {
+            Consumer<Boolean> onConfirmation = confirmed -> {
+                if (confirmed) {
+                    commitDeletion(leader, partition.offset(), arrivalOffsets, forwarder, result, callback);
+                } else {
+                    callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+                }
+            };
+            // R10: a predecessor can serve the records until its confirmation expires. A deposed leader's bounds are
+            // stale.
             EpochCommitWaiter.awaitEpochCommit(
                     context.getLoop(),
                     leader,
-                    () -> commitDeletion(leader, partition.offset(), arrivalOffsets, forwarder, result, callback));
+                    ControllerChannel.RECENT_CONFIRMATION_MS,
+                    imageCurrent ? () -> onConfirmation.accept(true) : () -> leader.confirmLeadership(onConfirmation));
         }
     }
 

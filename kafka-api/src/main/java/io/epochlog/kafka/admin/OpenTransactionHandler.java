@@ -103,10 +103,16 @@ public final class OpenTransactionHandler {
             return result;
         }
         callLeader(exchange, topicName, index, completion, (call, leader) -> {
-            result.setActiveProducers(leader.getLog().getTransactions().listOpenTransactions().stream()
-                    .map(open -> describeProducer(open.producerId(), open.producerEpoch(), open.firstOffset()))
-                    .toList());
-            call.replyTo(completion).accept(Errors.NONE);
+            // R10: a deposed leader lacks the transactions that began under its successor.
+            leader.confirmLeadership(confirmed -> {
+                boolean current = confirmed && leader.getLog().getTransactions().isComplete();
+                if (current) {
+                    result.setActiveProducers(leader.getLog().getTransactions().listOpenTransactions().stream()
+                            .map(open -> describeProducer(open.producerId(), open.producerEpoch(), open.firstOffset()))
+                            .toList());
+                }
+                call.replyTo(completion).accept(current ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
+            });
         });
         return result;
     }

@@ -16,18 +16,22 @@ public final class EpochCommitWaiter implements LeaderListener {
     private final Runnable task;
     private final Timer timer;
 
-    private EpochCommitWaiter(EventLoop loop, PartitionLeader leader, Runnable task) {
+    private EpochCommitWaiter(EventLoop loop, PartitionLeader leader, long timeoutMs, Runnable task) {
         this.leader = leader;
         this.task = task;
-        timer = loop.scheduleMs(TIMEOUT_MS, this::endWait);
+        timer = loop.scheduleMs(timeoutMs, this::endWait);
     }
 
     /** Runs {@code task} once the epoch is committed, the leadership is interrupted or the timeout has passed. */
     public static void awaitEpochCommit(EventLoop loop, PartitionLeader leader, Runnable task) {
+        awaitEpochCommit(loop, leader, TIMEOUT_MS, task);
+    }
+
+    public static void awaitEpochCommit(EventLoop loop, PartitionLeader leader, long timeoutMs, Runnable task) {
         if (leader.isEpochCommitted() || !leader.isServing()) {
             task.run();
         } else {
-            leader.addListener(new EpochCommitWaiter(loop, leader, () -> loop.execute(task)));
+            leader.addListener(new EpochCommitWaiter(loop, leader, timeoutMs, () -> loop.execute(task)));
         }
     }
 

@@ -233,9 +233,11 @@ public final class OffsetLookupHandler {
                     leader, onError, () -> findOffsetByTimestamp(call, leader, timestamp, onError, onFound));
         } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP
                 || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
-            RemotePointer pointer = context.getImage().getRemote().getPointer(leader.getPartitionId());
-            long offset = pointer.endOffset() - (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP ? 1 : 0);
-            onFound.accept(pointer.isEmpty() ? createAbsentOffset() : describeOffset(log, offset));
+            confirmLeadership(leader, onError, () -> {
+                RemotePointer pointer = context.getImage().getRemote().getPointer(leader.getPartitionId());
+                long offset = pointer.endOffset() - (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP ? 1 : 0);
+                onFound.accept(pointer.isEmpty() ? createAbsentOffset() : describeOffset(log, offset));
+            });
         } else {
             onError.accept(Errors.UNSUPPORTED_VERSION);
         }

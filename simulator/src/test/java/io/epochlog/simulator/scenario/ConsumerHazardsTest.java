@@ -33,7 +33,6 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** H23 to H25. */
 final class ConsumerHazardsTest {
@@ -205,10 +204,24 @@ final class ConsumerHazardsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void leaderThatIsCutOffDuringAPlannedMoveReportsNoEndOfTheLog() {
-        String result = Scenario.runSetUp(() -> fetchFromReplacedLeader(false));
-        assertThat(result).isNotEqualTo("offsets=[]");
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 10);
+        scenario.cluster.sendRequest(B, new ControllerRequest.SetDraining(A, true), _ -> {});
+
+        assertReplacedLeaderRefusesFetch(scenario);
+    }
+
+    @Test
+    void leaderThatIsCutOffAsItFailsForAStalledDiskReportsNoEndOfTheLog() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.runForMs(5_000);
+        scenario.commitRecords(A, 10);
+        NodeSettings.DISK_THREAD_PREFIXES.forEach(prefix -> scenario.getNode(A).stallLoops(prefix, 10_000));
+        scenario.sendRecords(A, 1);
+        scenario.waitUntil(() -> !scenario.getImage().findBroker(A).live());
+
+        assertReplacedLeaderRefusesFetch(scenario);
     }
 
     @Test
@@ -261,7 +274,7 @@ final class ConsumerHazardsTest {
 
     @Test
     void leaderWhoseConnectionsAreResetReportsNoEndOfTheLog() {
-        assertThat(fetchFromReplacedLeader(true)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+        assertThat(fetchAfterResettingConnections()).isEqualTo("NOT_LEADER_OR_FOLLOWER");
     }
 
     private static void assertReplacedLeaderRefusesFetch(ClusterScenario scenario) {
@@ -342,15 +355,13 @@ final class ConsumerHazardsTest {
     }
 
     /** The controller's last confirmation of broker A is recent throughout. */
-    private static String fetchFromReplacedLeader(boolean resetsConnections) {
+    private static String fetchAfterResettingConnections() {
         ScriptedScenario scenario = new ScriptedScenario();
         scenario.startBrokers(A, B, C);
         scenario.electLeader(1, A, B, C);
         scenario.commitRecords(A, 10);
-        if (resetsConnections) {
-            List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().resetConnections(A, peerId));
-            scenario.runForMs(2);
-        }
+        List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().resetConnections(A, peerId));
+        scenario.runForMs(2);
         List.of(B, C).forEach(peerId -> scenario.simulation.getNetwork().partition(A, peerId));
         scenario.controller.holdMetadata(A);
         scenario.electLeader(2, B, C);
