@@ -3,14 +3,12 @@ package io.epochlog.groups;
 import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.log.OffsetRecords;
-import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.TopicOffsets;
 import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
-import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.runtime.order.RequestSender;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +26,6 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResp
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.RequestContext;
@@ -160,27 +157,6 @@ final class OffsetCommitApi {
                 : Errors.NONE;
     }
 
-    /**
-     * R12: a consumer that resumed with a deleted topic's epoch would be sent back to the first offset. A position in a deleted
-     * topic is stored unchanged, for {@link TopicCatalog#resolveOffset}.
-     */
-    private static void clearPredecessorEpochs(TopicCatalog topics, OffsetChange commit) {
-        TopicMetadata topic = topics.topicMetadata(commit.topicId()).orElseThrow();
-        OffsetGaps gaps = topics.getGaps(topic.name(), 0);
-        int firstEpoch = topics.getFirstEpoch(topic);
-        commit.offsets().replaceAll(entry -> {
-            int epoch = entry.leaderEpoch();
-            return gaps.isPredecessorPosition(entry.offset())
-                            || (epoch >= 0 && (epoch < firstEpoch || gaps.isPredecessorEpoch(epoch)))
-                    ? new CommittedOffset(
-                            entry.partitionIndex(),
-                            entry.offset(),
-                            RecordBatch.NO_PARTITION_LEADER_EPOCH,
-                            entry.metadata())
-                    : entry;
-        });
-    }
-
     private static Errors findCommitError(OffsetCommitRequestPartition partition) {
         if (partition.partitionIndex() < 0) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;
@@ -218,7 +194,7 @@ final class OffsetCommitApi {
             CoordinatorPartition coordinatorPartition, String groupId, List<CoordinatorRecord> records) {
         List<OffsetChange> commits = new ArrayList<>();
         records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-        commits.forEach(commit -> clearPredecessorEpochs(coordinatorPartition.getTopics(), commit));
+        commits.forEach(commit -> CommittedEpochs.correctEpochs(coordinatorPartition, commit));
         coordinatorPartition.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
         coordinatorPartition.getOffsetMemory().checkCommits(commits);
         commits.forEach(coordinatorPartition.getReleasedOffsets()::checkCommit);

@@ -72,6 +72,7 @@ class OffsetStorageTest {
     private static void commitOffsets(
             OffsetClient client, int[] indexes, RandomGenerator random, Map<Integer, CommittedOffset> expected) {
         OffsetCommitRequestData request = client.createCommit(0, indexes);
+        Map<Integer, CommittedOffset> storedOffsets = Map.copyOf(expected);
         for (OffsetCommitRequestPartition partition :
                 request.topics().getFirst().partitions()) {
             CommittedOffset entry = new CommittedOffset(
@@ -83,7 +84,17 @@ class OffsetStorageTest {
                     .setCommittedOffset(entry.offset())
                     .setCommittedLeaderEpoch(entry.leaderEpoch())
                     .setCommittedMetadata(entry.metadata());
-            expected.put(entry.partitionIndex(), entry);
+            CommittedOffset stored = storedOffsets.get(entry.partitionIndex());
+            // See CommittedEpochsTest. Every partition has epoch 0.
+            boolean keepsEpoch = entry.leaderEpoch() < 0
+                    && stored != null
+                    && stored.offset() == entry.offset()
+                    && stored.leaderEpoch() == 0;
+            expected.put(
+                    entry.partitionIndex(),
+                    keepsEpoch
+                            ? new CommittedOffset(entry.partitionIndex(), entry.offset(), 0, entry.metadata())
+                            : entry);
         }
         assertThat(client.fixture().awaitResponse(client.sendCommit(request, 9)))
                 .isEqualTo(Errors.NONE);

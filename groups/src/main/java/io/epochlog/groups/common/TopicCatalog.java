@@ -103,6 +103,12 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? -1 : state.lastForcedEpoch();
     }
 
+    /** Returns -1 if the partition is unknown. */
+    public int getLeaderEpoch(Uuid topicId, int partitionIndex) {
+        PartitionState state = image.findPartition(new PartitionId(resolveId(topicId), partitionIndex));
+        return state == null ? -1 : state.epoch();
+    }
+
     /** Also finds internal topics, but no hidden ones. */
     public @Nullable String findTopicName(UUID topicId) {
         Topic topic = image.findTopic(topicId);
