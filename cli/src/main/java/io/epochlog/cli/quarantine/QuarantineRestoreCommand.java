@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
             "0:complete",
             "1:failed",
             "2:invalid arguments",
-            "3:incomplete: a broker, shard, file or partition was unavailable"
+            "3:incomplete: a broker, shard, file or partition was unavailable, or a transaction has no marker"
         })
 final class QuarantineRestoreCommand implements Callable<Integer> {
     @Mixin
@@ -40,7 +40,7 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
     @Option(
             names = "--include-uncertain",
             description =
-                    "Also append records that no forced election removed, or whose second copy may have expired. They can be duplicates.")
+                    "Also append the UNCERTAIN records. They can be duplicates, supersede newer values, or belong to an aborted transaction.")
     boolean includesUncertain;
 
     /** The record counts before this run appended anything. */
@@ -84,6 +84,7 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
     private Report restorePartitions(ClusterView cluster) {
         QuarantineCatalog catalog = new QuarantineCatalog(cluster, selection);
         List<PartitionEntry> entries = new ArrayList<>();
+        List<String> problems = new ArrayList<>();
         try (OperatorClient client = new OperatorClient(connection.getClientProperties(), connection.getTimeout())) {
             catalog.visitPartitions((topic, index, quarantine) -> {
                 // An old commit in the offsets topic would replace a newer one.
@@ -95,6 +96,7 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
                         new LeaderClient(cluster, client, connection.getTimeout(), topic, index),
                         topic.config().isCompacted(),
                         includesUncertain);
+                plan.getProblems().forEach(problem -> problems.add(topic.name() + "-" + index + ": " + problem));
                 if (isExecuted) {
                     plan.appendMissingRecords();
                 }
@@ -109,6 +111,7 @@ final class QuarantineRestoreCommand implements Callable<Integer> {
                         plan.countRecords(RestorePlan.Status.UNCOMMITTED)));
             });
         }
-        return new Report(isExecuted, entries, catalog.getProblems());
+        problems.addAll(catalog.getProblems());
+        return new Report(isExecuted, entries, problems);
     }
 }
