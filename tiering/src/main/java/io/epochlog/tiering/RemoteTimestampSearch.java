@@ -3,6 +3,8 @@ package io.epochlog.tiering;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.storage.common.TimestampLookup;
+import io.epochlog.storage.producer.BatchDigest;
+import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordCursor;
 import io.epochlog.storage.record.RecordFormatException;
@@ -83,28 +85,72 @@ final class RemoteTimestampSearch {
                 });
     }
 
-    /** P4: finds a batch that differs from {@code batch} only in its position. Both have one timestamp, which excludes all earlier blocks. */
-    CompletableFuture<Optional<TimestampLookup.Found>> findCopy(List<IndexEntry> entries, ByteBuffer batch) {
+    /** P4: finds a batch that differs from {@code batch} only in its position, and with {@code mayHaveNewTimestamps} in those. */
+    CompletableFuture<Optional<TimestampLookup.Found>> findCopy(
+            List<IndexEntry> entries, ByteBuffer batch, boolean mayHaveNewTimestamps) {
+        return findExactCopy(entries, batch)
+                .thenCompose(_ -> result == null && mayHaveNewTimestamps
+                        ? findRebuiltCopy(entries, batch)
+                        : Futures.createCompleted())
+                .thenApply(_ -> Optional.ofNullable(result));
+    }
+
+    /** No timestamp locates the original, so this searches from the newest block. */
+    private CompletableFuture<Void> findRebuiltCopy(List<IndexEntry> entries, ByteBuffer batch) {
+        blockCount = 0;
+        return visitBlocks(entries, true, _ -> result == null && blockCount < MAX_BLOCK_COUNT, (block, batches) -> {
+            blockCount++;
+            context.blocks.markConsumed(objects.createKey(block.range()));
+            return context.runOnWorker(() -> splitBatches(batches)
+                            .filter(stored -> hasSameRecords(stored, batch.duplicate()))
+                            .map(RemoteTimestampSearch::describeBatch)
+                            .reduce((_, later) -> later))
+                    .thenAccept(found -> result = found.orElse(null));
+        });
+    }
+
+    /** In producer epoch 0, a digest omits the timestamps. */
+    private static boolean hasSameRecords(ByteBuffer stored, ByteBuffer received) {
+        ProducerBatch storedHeader = ProducerBatch.readFrom(stored);
+        ProducerBatch header = ProducerBatch.readFrom(received);
+        if (BatchHeader.getProducerId(stored, 0) != BatchHeader.getProducerId(received, 0)
+                || BatchHeader.lacksRecords(stored, 0)
+                || storedHeader.compareStart(header) != 0
+                || storedHeader.recordCount() != header.recordCount()) {
+            return false;
+        }
+        try (RecordCursor storedCursor = new RecordCursor(stored);
+                RecordCursor cursor = new RecordCursor(received)) {
+            return BatchDigest.computeFrom(storedCursor, header).equals(BatchDigest.computeFrom(cursor, header));
+        } catch (RecordFormatException e) {
+            throw createMalformedError(stored, e);
+        }
+    }
+
+    private static TimestampLookup.Found describeBatch(ByteBuffer stored) {
+        return new TimestampLookup.Found(
+                BatchHeader.getBaseOffset(stored, 0),
+                BatchHeader.getMaxTimestampMs(stored, 0),
+                BatchHeader.getLeaderEpoch(stored, 0));
+    }
+
+    /** Both batches have one timestamp, which excludes all earlier blocks. */
+    private CompletableFuture<Void> findExactCopy(List<IndexEntry> entries, ByteBuffer batch) {
         long timestampMs = BatchHeader.getMaxTimestampMs(batch, 0);
         return visitBlocks(
-                        entries,
-                        false,
-                        entry ->
-                                result == null && blockCount < MAX_BLOCK_COUNT && entry.maxTimestampMs() >= timestampMs,
-                        (block, batches) -> {
-                            blockCount++;
-                            context.blocks.markConsumed(objects.createKey(block.range()));
-                            result = splitBatches(batches)
-                                    .filter(stored -> BatchHeader.hasSameContent(stored, batch))
-                                    .map(stored -> new TimestampLookup.Found(
-                                            BatchHeader.getBaseOffset(stored, 0),
-                                            timestampMs,
-                                            BatchHeader.getLeaderEpoch(stored, 0)))
-                                    .findFirst()
-                                    .orElse(null);
-                            return Futures.createCompleted();
-                        })
-                .thenApply(_ -> Optional.ofNullable(result));
+                entries,
+                false,
+                entry -> result == null && blockCount < MAX_BLOCK_COUNT && entry.maxTimestampMs() >= timestampMs,
+                (block, batches) -> {
+                    blockCount++;
+                    context.blocks.markConsumed(objects.createKey(block.range()));
+                    result = splitBatches(batches)
+                            .filter(stored -> BatchHeader.hasSameContent(stored, batch))
+                            .map(RemoteTimestampSearch::describeBatch)
+                            .findFirst()
+                            .orElse(null);
+                    return Futures.createCompleted();
+                });
     }
 
     private long getLargestMs() {
@@ -159,9 +205,13 @@ final class RemoteTimestampSearch {
                 cursor.skipContent();
             }
         } catch (RecordFormatException e) {
-            throw new TieringException(
-                    "the batch at offset=" + BatchHeader.getBaseOffset(batch, 0) + " is malformed: " + e.getMessage());
+            throw createMalformedError(batch, e);
         }
         return records;
+    }
+
+    private static TieringException createMalformedError(ByteBuffer batch, RecordFormatException cause) {
+        return new TieringException(
+                "the batch at offset=" + BatchHeader.getBaseOffset(batch, 0) + " is malformed: " + cause.getMessage());
     }
 }

@@ -9,6 +9,8 @@ import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.storage.common.Search;
 import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.producer.RetryBehavior;
+import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.TransactionBatches;
 import io.epochlog.tiering.format.IndexEntry;
@@ -111,7 +113,8 @@ final class TieredLog implements RemoteLog {
 
     /** Only the local log knows whether the transaction of a stored batch is still open. */
     @Override
-    public void extendMatch(ByteBuffer batch, BatchMatch localMatch, Consumer<BatchMatch> callback) {
+    public void extendMatch(
+            ByteBuffer batch, RetryBehavior retryBehavior, BatchMatch localMatch, Consumer<BatchMatch> callback) {
         long startOffset = leader.getDeletedOffset();
         long localStartOffset = leader.getLog().getLogStartOffset();
         if (!(localMatch instanceof BatchMatch.Conflict(boolean sequenceReused))
@@ -121,10 +124,13 @@ final class TieredLog implements RemoteLog {
             callback.accept(localMatch);
             return;
         }
+        boolean mayHaveNewTimestamps = BatchHeader.getProducerEpoch(batch, 0) == 0
+                && !retryBehavior.ordered()
+                && retryBehavior.timestampEvidence() == TimestampEvidence.NONE;
         BatchMatch unreadable = new BatchMatch.Unreadable();
         CompletableFuture<BatchMatch> match = objects.loadRoot(getPointer())
                 .thenCompose(root -> new RemoteTimestampSearch(context, objects, startOffset, localStartOffset)
-                        .findCopy(root.entries(), batch))
+                        .findCopy(root.entries(), batch, mayHaveNewTimestamps))
                 .thenApply(copy -> copy.<BatchMatch>map(found -> new BatchMatch.Stored(
                                 found.offset(), found.offset() + BatchHeader.getOffsetCount(batch, 0)))
                         .orElse(localMatch));

@@ -47,7 +47,7 @@ public final class ForceElectionCommand implements Runnable {
             description = "Partition indexes. Default: the topic's offline partitions.")
     List<Integer> partitionIndexes = new ArrayList<>();
 
-    @Option(names = "--all", description = "Select the offline partitions of all topics, the offsets topic included.")
+    @Option(names = "--all", description = "Select the offline partitions of all topics but __consumer_offsets.")
     boolean includesAllTopics;
 
     @Option(
@@ -69,6 +69,7 @@ public final class ForceElectionCommand implements Runnable {
     boolean ignoresUploads;
 
     private final List<String> failures = new ArrayList<>();
+    private int skippedOffsetsPartitionCount;
 
     @Override
     public void run() {
@@ -79,10 +80,19 @@ public final class ForceElectionCommand implements Runnable {
         output.print(
                 partitionIndexes.size() == 1 ? reports.getFirst() : reports,
                 () -> reports.isEmpty()
-                        ? "No partition is offline."
+                        ? (skippedOffsetsPartitionCount == 0
+                                ? "No partition is offline."
+                                : "No partition of another topic is offline.")
                         : reports.stream()
                                 .map(report -> report.formatText(PartitionCommand.DEFAULT_EPOCH_COUNT))
                                 .collect(Collectors.joining("\n\n")));
+        if (skippedOffsetsPartitionCount > 0) {
+            command.commandLine()
+                    .getErr()
+                    .println(
+                            skippedOffsetsPartitionCount + " partitions of " + Topic.OFFSETS_TOPIC_NAME
+                                    + " stay offline. Their election returns groups to earlier commits, so name that topic to force it.");
+        }
         if (!failures.isEmpty()) {
             throw new CommandException(
                     failures.size() + " of " + reports.size() + " elections failed:\n" + String.join("\n", failures));
@@ -116,6 +126,10 @@ public final class ForceElectionCommand implements Runnable {
                         .distinct()
                         .flatMap(index -> ClusterView.selectPartitions(topic, index).stream())
                         .toList();
+        if (includesAllTopics && topic.isInternal()) {
+            skippedOffsetsPartitionCount = indexes.size();
+            return List.of();
+        }
         if (!isDataLossAccepted || indexes.isEmpty()) {
             return PartitionReport.fetchReports(cluster, topic, indexes);
         }

@@ -292,8 +292,13 @@ public final class RecoveryElections {
         List<BrokerIncarnation> liveReplicas = LeaderElections.listLiveReplicas(batch.getImage(), partition);
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         requireAllReportsIfIsrIsUnknown(batch.getState(), partition, validReports);
+        boolean requiresNoInSyncReplica =
+                request.brokerId() == ControllerRequest.ForceElection.HIGHEST_WITHOUT_IN_SYNC_REPLICA;
+        if (requiresNoInSyncReplica) {
+            requireNoCredibleReplica(batch.getState(), partitionId, partition, liveReplicas);
+        }
         BrokerIncarnation leader;
-        if (request.brokerId() != -1) {
+        if (request.brokerId() != -1 && !requiresNoInSyncReplica) {
             leader = RequestException.requireBroker(batch.getImage(), request.brokerId())
                     .identity();
             if (!liveReplicas.contains(leader)) {
@@ -321,6 +326,24 @@ public final class RecoveryElections {
                 partitionId,
                 validReports));
         completeElection(batch, partitionId, leader, ElectionKind.FORCED);
+    }
+
+    /** R8: such a partition waits only for an operator's declaration, after which its election loses nothing. */
+    private static void requireNoCredibleReplica(
+            ControllerState state,
+            PartitionId partitionId,
+            PartitionState partition,
+            List<BrokerIncarnation> liveReplicas) {
+        List<Integer> credibleIds = liveReplicas.stream()
+                .map(BrokerIncarnation::brokerId)
+                .filter(brokerId -> Credibility.isCredible(state, partitionId, partition, brokerId))
+                .toList();
+        if (!credibleIds.isEmpty()) {
+            throw new RequestException(
+                    ControllerError.NO_ELIGIBLE_LEADER,
+                    "brokerIds=" + credibleIds
+                            + " have in-sync replicas, so no unclean election is needed; start the other replicas, or run the 'epochlog broker declare-lost' or 'declare-stopped' that 'epochlog cluster health' names");
+        }
     }
 
     /** R16: a silent replica can hold the only evidence of the last epoch, at whose offsets the leader has other records. */

@@ -26,6 +26,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** ElectLeaders: preferred elections, and unclean ones as forced elections (R9). Confined to the state thread. */
 public final class ElectLeadersHandler {
+    private static final ApiError UNNAMED_OFFSETS_PARTITION = new ApiError(
+            Errors.POLICY_VIOLATION,
+            "an unclean election of topic=" + Topic.OFFSETS_TOPIC_NAME
+                    + " returns groups to earlier commits, so the request must name its partitions");
+
     private final BrokerContext context;
 
     public ElectLeadersHandler(BrokerContext context) {
@@ -68,6 +73,8 @@ public final class ElectLeadersHandler {
                                 new ApiError(
                                         Errors.UNKNOWN_TOPIC_OR_PARTITION,
                                         "topic=" + topic.name() + " has no partition=" + index));
+                    } else if (forced && topic.isInternal() && request.topicPartitions() == null) {
+                        setError(result, UNNAMED_OFFSETS_PARTITION);
                     } else {
                         electLeader(new PartitionId(topic.id(), index), forced, forwarder, result, barrier);
                     }
@@ -85,7 +92,8 @@ public final class ElectLeadersHandler {
             CompletionBarrier barrier) {
         barrier.addPart();
         ControllerRequest election = forced
-                ? new ControllerRequest.ForceElection(partitionId, -1)
+                ? new ControllerRequest.ForceElection(
+                        partitionId, ControllerRequest.ForceElection.HIGHEST_WITHOUT_IN_SYNC_REPLICA)
                 : new ControllerRequest.ElectPreferredLeader(partitionId);
         forwarder.sendChange(election, reply -> {
             if (reply instanceof ControllerReply.Failure failure) {

@@ -239,7 +239,8 @@ class AdminApiTest {
                 .filteredOn(request -> !(request instanceof ControllerRequest.RefreshMetadata))
                 .containsExactly(
                         new ControllerRequest.ElectPreferredLeader(partitionId),
-                        new ControllerRequest.ForceElection(partitionId, -1),
+                        new ControllerRequest.ForceElection(
+                                partitionId, ControllerRequest.ForceElection.HIGHEST_WITHOUT_IN_SYNC_REPLICA),
                         new ControllerRequest.ForceElection(partitionId, 2),
                         new ControllerRequest.ForceElection(partitionId, 2, true),
                         new ControllerRequest.DeclareLost(ApiController.getIdentity(3)));

@@ -113,6 +113,9 @@ public sealed interface ControllerRequest {
     @WireTag(7)
     record ForceElection(
             PartitionId partitionId, int brokerId, @Since(5) boolean ignoresUploads) implements ControllerRequest {
+        /** Like -1, but refused if a live replica is in sync. A controller before 0.5.0 always refuses it. */
+        public static final int HIGHEST_WITHOUT_IN_SYNC_REPLICA = -2;
+
         public ForceElection(PartitionId partitionId, int brokerId) {
             this(partitionId, brokerId, false);
         }

@@ -3,6 +3,7 @@ package io.epochlog.replication.api;
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.producer.BatchMatch;
+import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -35,7 +36,8 @@ public interface RemoteLog {
      * S13: searches the dropped batches for a copy of {@code batch}, for which the local log gave {@code localMatch}. The callback gets that result
      * if there is none. It runs within a few seconds, possibly inside the call.
      */
-    void extendMatch(ByteBuffer batch, BatchMatch localMatch, Consumer<BatchMatch> callback);
+    void extendMatch(
+            ByteBuffer batch, RetryBehavior retryBehavior, BatchMatch localMatch, Consumer<BatchMatch> callback);
 
     /** S8: returns the end of the last object that has no stamp above {@code maxStampMs}, or that {@code retentionBytes} follow; 0 if unknown. */
     long findRetentionOffset(long maxStampMs, long retentionBytes);

@@ -106,7 +106,7 @@ public final class ComparisonQueue {
             if (remoteLog == null || leader.hasEnded()) {
                 callback.accept(match);
             } else {
-                remoteLog.extendMatch(batch, match, callback);
+                remoteLog.extendMatch(batch, sender.getRetryBehavior(), match, callback);
             }
         });
     }

@@ -125,7 +125,7 @@ final class AppendQueue {
     void appendMarker(long producerId, int producerEpoch, boolean committed, AppendCallback callback) {
         if (!leader.isServing()
                 || !leader.isStarted()
-                || !leader.hasEnoughReplicas()
+                || !(leader.hasEnoughReplicas() || endsTransactionOnFullFollower(producerId))
                 || !context.retentionClock().isReady()
                 || context.store().isReserveExhausted()) {
             callback.handleResult(Status.NOT_ENOUGH_REPLICAS, -1, false);
@@ -141,6 +141,11 @@ final class AppendQueue {
         acknowledgements
                 .addNode(callback, BatchHeader.NO_PRODUCER_ID, offset + 1, nowMs)
                 .setResult(Status.COMMITTED, offset, false);
+    }
+
+    /** A full follower is no healthy member, but it takes such a marker. */
+    private boolean endsTransactionOnFullFollower(long producerId) {
+        return leader.hasFullFollower() && leader.getLog().getTransactions().findOpenTransaction(producerId) != null;
     }
 
     /** Appends or refuses batches in arrival order, until one has to wait. */

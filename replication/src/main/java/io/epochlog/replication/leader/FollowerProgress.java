@@ -48,6 +48,9 @@ final class FollowerProgress {
     /** Whether the last review kept it out of the ISR because it is slow. It keeps replicating. */
     boolean excluded;
 
+    /** Whether its disk is full, and has taken a transaction marker. Being caught up then admits no further batches into its reserve. */
+    boolean usesDiskReserve;
+
     FollowerProgress(BrokerIncarnation identity, int leaderEpoch, long stallTimeoutMs, long nowMs) {
         this.stallTimeoutMs = stallTimeoutMs;
         this.leaderEpoch = leaderEpoch;

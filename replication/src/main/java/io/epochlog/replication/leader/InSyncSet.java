@@ -336,9 +336,12 @@ final class InSyncSet {
     }
 
     private void reviewHealth(FollowerProgress follower, long nowMs, boolean leaderOverloaded) {
+        follower.usesDiskReserve &= follower.isDiskFull();
         boolean stalled = (follower.isStalled(nowMs, context.settings().stallTimeoutMs(), leaderOverloaded)
                         && !isTransferAwaited(follower, nowMs, leaderOverloaded))
-                || (follower.isDiskFull() && follower.isBehind() && holdsEpochStart(follower));
+                || (follower.isDiskFull()
+                        && (follower.isBehind() || follower.usesDiskReserve)
+                        && holdsEpochStart(follower));
         follower.healthy = !stalled && context.controller().getImage().isLive(follower.getIdentity());
         if (stalled && follower.isRequired()) {
             follower.delayRejoin(nowMs + REJOIN_DELAY_MS);

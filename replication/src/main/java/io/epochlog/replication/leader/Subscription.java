@@ -243,8 +243,12 @@ final class Subscription extends PrefetchBatch.Target {
             return;
         }
         if (isBlockedByFullDisk() && !mayUseReserveForBacklog()) {
-            session.getScheduler().enqueueRetry(this);
-            return;
+            endOffset = log.getTransactions().getLastMarkerEndOffset();
+            if (!mayUseReserveForMarker(endOffset)) {
+                session.getScheduler().enqueueRetry(this);
+                return;
+            }
+            progress.usesDiskReserve = true;
         }
         CachedRun run = session.getScheduler().getCachedRun();
         // The follower's log can end inside a filler, of which only a copy can be clipped.
@@ -285,18 +289,30 @@ final class Subscription extends PrefetchBatch.Target {
     }
 
     /**
-     * A full disk takes only the records that precede the start entry of an uncommitted epoch. A part of them would commit nothing, so
+     * A full disk takes the records that precede the start entry of an uncommitted epoch. A part of them would commit nothing, so
      * they must all fit. As its space falls, the largest backlogs therefore stop first.
      */
     private boolean mayUseReserveForBacklog() {
         if (cursorEpoch == leader.getEpoch() || leader.isEpochCommitted()) {
             return false;
         }
-        long retainedCount = log.getLogEndOffset() - log.getLogStartOffset();
-        long epochStartOffset = log.getEpochHistory()
+        return hasSpaceUpTo(log.getEpochHistory()
                 .findEpochEnd(leader.getEpoch() - 1, log.getLogEndOffset())
-                .offset();
-        double backlogShare = Math.min(1, (double) (epochStartOffset - cursorOffset) / retainedCount);
+                .offset());
+    }
+
+    /** Protected groups and uploads wait at an open transaction, so freeing space can depend on the commit of its marker. */
+    private boolean mayUseReserveForMarker(long markerEndOffset) {
+        return cursorEpoch == leader.getEpoch()
+                && cursorOffset < markerEndOffset
+                && progress.isRequired()
+                && !leader.hasEnoughReplicas()
+                && hasSpaceUpTo(markerEndOffset);
+    }
+
+    private boolean hasSpaceUpTo(long endOffset) {
+        long retainedCount = log.getLogEndOffset() - log.getLogStartOffset();
+        double backlogShare = Math.min(1, (double) (endOffset - cursorOffset) / retainedCount);
         return session.hasBacklogSpace((long) (log.getSizeBytes() * backlogShare));
     }
 

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.check;
 
+import io.epochlog.replication.transaction.ProducerIdentity;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionChecker {
     private final List<TransactionAttempt> attempts = new ArrayList<>();
     private final Map<Position, Integer> attemptIdsByPosition = new HashMap<>();
+    private final Map<ProducerIdentity, TransactionAttempt> lastAttemptsByProducer = new HashMap<>();
 
     private record Position(int partitionIndex, long offset) {}
 
@@ -33,6 +35,14 @@ public final class TransactionChecker {
     public void recordAcknowledgement(TransactionAttempt attempt, int partitionIndex, int batchIndex, long offset) {
         recordPosition(attempt, new Position(partitionIndex, offset));
         attempt.recordBatchOffset(partitionIndex, batchIndex, offset);
+    }
+
+    public void recordIdentity(TransactionAttempt attempt, ProducerIdentity producer) {
+        lastAttemptsByProducer.put(producer, attempt);
+    }
+
+    public @Nullable TransactionAttempt findLastAttempt(ProducerIdentity producer) {
+        return lastAttemptsByProducer.get(producer);
     }
 
     /** Returns null unless a client has seen a batch at {@code offset}. */

@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.simulator.check.PromiseViolation;
 import io.epochlog.simulator.check.TransactionAttempt;
 import io.epochlog.simulator.check.TransactionChecker;
@@ -114,6 +115,7 @@ final class TransactionalProducer {
     private void beginTransaction() {
         TransactionAttempt next = actor.checker.createAttempt();
         attempt = next;
+        actor.checker.recordIdentity(next, new ProducerIdentity(requests.producerId(), requests.epoch()));
         actor.attempts.add(next);
         earlierCopyArrivalMs = client.getCopyArrivalMs();
         if (superseded) {
@@ -182,6 +184,10 @@ final class TransactionalProducer {
         boolean mayHaveSequenceGap = actor.cluster.getCount("controller_forced_elections_total") > 0;
         if (error == Errors.INVALID_PRODUCER_EPOCH || (error == Errors.INVALID_RECORD && mayHaveSequenceGap)) {
             abortAfterError(owner);
+        } else if (isRegistrationLost(error)) {
+            writes.forEach(TransactionalWrite::cancelRetries);
+            writes.clear();
+            handleFencing();
         } else if (error != Errors.NONE) {
             throw owner.createViolation("Produce of " + this + " got error=" + error);
         } else if (writes.stream().allMatch(TransactionalWrite::isAcknowledged)) {
@@ -303,17 +309,27 @@ final class TransactionalProducer {
         client.setUnreliable(actor.faultsActive);
         coordinator.<R>sendRequest(request, version, response -> {
             Errors error = TransactionRequests.readError(response);
-            switch (error) {
-                case NONE -> onSuccess.accept(response);
-                case PRODUCER_FENCED, INVALID_PRODUCER_EPOCH -> {
-                    recordEvent("is fenced");
-                    fenced = true;
-                    actor.handleFencing(this);
-                }
-                default ->
-                    throw new PromiseViolation("transaction", null, "error=" + error + " for request=" + request);
+            if (error == Errors.NONE) {
+                onSuccess.accept(response);
+            } else if (error == Errors.PRODUCER_FENCED
+                    || error == Errors.INVALID_PRODUCER_EPOCH
+                    || isRegistrationLost(error)) {
+                handleFencing();
+            } else {
+                throw new PromiseViolation("transaction", null, "error=" + error + " for request=" + request);
             }
         });
+    }
+
+    /** A forced election of the offsets log fences its producers with this error. */
+    private boolean isRegistrationLost(Errors error) {
+        return error == Errors.INVALID_PRODUCER_ID_MAPPING && UnknownOutcomeOperator.wasOffsetsLogForced(actor.cluster);
+    }
+
+    private void handleFencing() {
+        recordEvent("is fenced");
+        fenced = true;
+        actor.handleFencing(this);
     }
 
     private void setIdentity(long producerId, short epoch) {

@@ -1,18 +1,24 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.simulator.check.TransactionAttempt;
 import io.epochlog.simulator.check.TransactionChecker;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends the transactions that stay open after a forced election of their partition, with the outcome that the application knows. Any
+ * Ends the transactions that stay open after a forced election of their partition or of the offsets log, with the outcome that the application knows. Any
  * other transaction that stays open fails the progress check.
  */
 public final class UnknownOutcomeOperator extends ClientActor {
@@ -26,9 +32,14 @@ public final class UnknownOutcomeOperator extends ClientActor {
 
     private final SimulatedCluster cluster;
     private final TransactionChecker checker;
-    private final Map<Position, Long> discoveryTimesMs = new HashMap<>();
+    private final Map<OpenTransaction, Long> discoveryTimesMs = new HashMap<>();
 
-    private record Position(int partitionIndex, long firstOffset) {}
+    /** {@code attempt} is null if no client has seen the transaction's first batch, so that it cannot have committed. */
+    private record OpenTransaction(
+            String topicName,
+            int partitionIndex,
+            ProducerIdentity producer,
+            @Nullable TransactionAttempt attempt) {}
 
     public UnknownOutcomeOperator(SimulatedCluster cluster, Topic topic, TransactionChecker checker) {
         super(cluster, topic);
@@ -47,41 +58,87 @@ public final class UnknownOutcomeOperator extends ClientActor {
         return simulation.getNowMs();
     }
 
+    static boolean wasOffsetsLogForced(SimulatedCluster cluster) {
+        Topic offsets = cluster.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
+        return offsets != null && offsets.partitions().stream().anyMatch(state -> state.lastForcedEpoch() >= 0);
+    }
+
     private void reviewLeaders() {
         simulation.scheduleMs(REVIEW_INTERVAL_MS, this::reviewLeaders);
+        boolean offsetsLogForced = wasOffsetsLogForced(cluster);
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             for (int index = 0; index < TransactionalActor.countWrittenPartitions(topic); index++) {
                 PartitionLeader leader = broker.findLeader(new PartitionId(topic.id(), index));
                 if (leader != null && leader.getLog().getTransactions().isComplete()) {
-                    leader.getLog().getTransactions().listOpenTransactions().stream()
-                            .filter(open ->
-                                    open.firstOffset() < leader.getGaps().getMinRecordOffset())
-                            .forEach(open -> reviewTransaction(
-                                    broker.getBrokerId(),
-                                    leader.getPartitionId().index(),
-                                    open));
+                    reviewRecords(broker.getBrokerId(), leader, offsetsLogForced);
                 }
+            }
+        }
+        Topic offsets = cluster.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
+        for (int index = 0;
+                offsetsLogForced
+                        && offsets != null
+                        && index < offsets.partitions().size();
+                index++) {
+            BrokerIncarnation leader = offsets.partitions().get(index).leader();
+            if (leader != null) {
+                reviewPendingOffsets(leader.brokerId(), index);
             }
         }
     }
 
-    private void reviewTransaction(int leaderId, int partitionIndex, TransactionRange open) {
+    private void reviewRecords(int leaderId, PartitionLeader leader, boolean offsetsLogForced) {
+        int index = leader.getPartitionId().index();
+        for (TransactionRange open : leader.getLog().getTransactions().listOpenTransactions()) {
+            if (offsetsLogForced || open.firstOffset() < leader.getGaps().getMinRecordOffset()) {
+                reviewTransaction(
+                        leaderId,
+                        new OpenTransaction(
+                                topic.name(),
+                                index,
+                                new ProducerIdentity(open.producerId(), open.producerEpoch()),
+                                checker.findAttempt(index, open.firstOffset())));
+            }
+        }
+    }
+
+    private void reviewPendingOffsets(int leaderId, int index) {
+        DescribeProducersRequestData request = new DescribeProducersRequestData();
+        request.topics()
+                .add(new DescribeProducersRequestData.TopicRequest()
+                        .setName(Topic.OFFSETS_TOPIC_NAME)
+                        .setPartitionIndexes(List.of(index)));
+        client.<DescribeProducersResponseData>sendRequest(leaderId, request, 0, response -> {
+            if (response != null) {
+                for (var state :
+                        response.topics().getFirst().partitions().getFirst().activeProducers()) {
+                    ProducerIdentity producer = new ProducerIdentity(state.producerId(), state.producerEpoch());
+                    reviewTransaction(
+                            leaderId,
+                            new OpenTransaction(
+                                    Topic.OFFSETS_TOPIC_NAME, index, producer, checker.findLastAttempt(producer)));
+                }
+            }
+        });
+    }
+
+    private void reviewTransaction(int leaderId, OpenTransaction open) {
         long nowMs = simulation.getNowMs();
-        long openMs =
-                nowMs - discoveryTimesMs.computeIfAbsent(new Position(partitionIndex, open.firstOffset()), _ -> nowMs);
-        TransactionAttempt attempt = checker.findAttempt(partitionIndex, open.firstOffset());
+        long openMs = nowMs - discoveryTimesMs.computeIfAbsent(open, _ -> nowMs);
+        TransactionAttempt attempt = open.attempt();
         boolean undecided = attempt != null && attempt.isOutcomeUnknown();
         if (openMs < (undecided ? MAX_EVIDENCE_WAIT_MS : MIN_OPEN_MS)) {
             return;
         }
-        if (attempt != null && undecided) {
-            attempt.recordGuessedAbort(partitionIndex);
+        if (attempt != null && undecided && open.topicName().equals(topic.name())) {
+            attempt.recordGuessedAbort(open.partitionIndex());
         }
         client.sendRequest(
                 leaderId,
-                TransactionRequests.createUninitialized("", "", topic.name())
-                        .withIdentity(open.producerId(), (short) open.producerEpoch())
-                        .createMarker(partitionIndex, attempt != null && attempt.isCommitted()),
+                TransactionRequests.createUninitialized("", "", open.topicName())
+                        .withIdentity(open.producer().producerId(), (short)
+                                open.producer().epoch())
+                        .createMarker(open.partitionIndex(), attempt != null && attempt.isCommitted()),
                 1,
                 _ -> {});
     }

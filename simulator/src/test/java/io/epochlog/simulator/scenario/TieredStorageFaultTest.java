@@ -212,6 +212,8 @@ final class TieredStorageFaultTest {
         } else {
             // The coordinator forgets the outcome.
             producer.initProducer();
+            producer.writeGroupOffset(1);
+            producer.endTransaction(!committed);
         }
         scenario.waitUntil(() -> tiered.getPointer().endOffset() == 1);
         scenario.forceElection(2, C, A, B);

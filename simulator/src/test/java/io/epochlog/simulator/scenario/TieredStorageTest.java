@@ -16,9 +16,9 @@ import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads, drops and reads of a healthy cluster. */
 final class TieredStorageTest {
@@ -129,16 +129,17 @@ final class TieredStorageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void retryWithNewTimestampsThatIsOlderThanTheDigestsGetsItsOriginalOffset() {
         TieredScenario tiered = new TieredScenario(DROPS);
         tiered.produceBatches(100);
         tiered.awaitDrops(A, B, C);
         tiered.scenario.runForMs(3_000);
 
-        assertThat(tiered.connectLeader()
-                        .produceBatch(0, TieredScenario.createBatch(100, sequence -> sequence + 5_000)))
-                .isEqualTo("offset=100");
+        MemoryRecords retry = TieredScenario.createBatch(100, sequence -> sequence + 5_000);
+        assertThat(tiered.connectLeader().produceBatch(0, retry)).isEqualTo("INVALID_RECORD");
+        KafkaTestClient client = tiered.connectLeader();
+        client.sendSoftwareName("sarama");
+        assertThat(client.produceBatch(0, retry)).isEqualTo("offset=100");
     }
 
     @Test

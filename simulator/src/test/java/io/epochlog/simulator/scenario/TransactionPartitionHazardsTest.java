@@ -11,6 +11,7 @@ import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.SimulatedBroker;
+import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -233,6 +234,26 @@ final class TransactionPartitionHazardsTest {
         assertThat(producer.listStableOffset()).isEqualTo(2);
         producer.endTransaction(true);
         assertThat(producer.readCommitted(0)).containsExactly("committed");
+    }
+
+    /** Protected groups and uploads wait at the stable offset, so nothing else could free space. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void markerCommitsOnFullDisksAndAdmitsNoOtherBatch(boolean leaderFull) throws IOException {
+        TransactionScenario producer = startProducer(2);
+        ClusterScenario scenario = producer.scenario;
+        producer.writeValue(0, "abandoned");
+        scenario.fillDisks(leaderFull ? new int[] {A, B, C} : new int[] {B, C});
+        scenario.sendRecordToLeader();
+
+        scenario.runForMs(TransactionScenario.TRANSACTION_TIMEOUT_MS + 2_000);
+
+        PartitionLog log = scenario.getLog(scenario.getLeaderId());
+        long endOffset = log.getLogEndOffset();
+        assertThat(producer.listStableOffset()).isEqualTo(endOffset);
+        scenario.sendRecordToLeader();
+        scenario.runForMs(2_000);
+        assertThat(log.getLogEndOffset()).isEqualTo(endOffset);
     }
 
     @ParameterizedTest

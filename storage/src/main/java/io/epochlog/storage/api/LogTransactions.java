@@ -23,6 +23,9 @@ public interface LogTransactions {
 
     List<TransactionRange> listOpenTransactions();
 
+    /** Returns the high watermark at which every transaction with a marker is stable. It can be below the current one. */
+    long getLastMarkerEndOffset();
+
     /**
      * Returns whether {@link #findOpenTransaction} covers the batch at {@code offset} if its transaction has no marker. That fails
      * only for a batch that was already deleted when the open transactions were recomputed.

@@ -65,6 +65,12 @@ public final class TransactionIndex implements LogTransactions {
     }
 
     @Override
+    public long getLastMarkerEndOffset() {
+        TransactionTable table = log.findTransactions();
+        return table == null ? 0 : table.getLastMarkerEndOffset();
+    }
+
+    @Override
     public boolean isTracked(long offset) {
         TransactionTable table = log.findTransactions();
         return table == null || offset >= table.getUntrackedEndOffset();

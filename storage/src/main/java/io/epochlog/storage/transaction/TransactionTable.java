@@ -65,6 +65,10 @@ public final class TransactionTable {
                 : Math.min(highWatermark, unstableByFirstOffset.firstKey());
     }
 
+    public long getLastMarkerEndOffset() {
+        return unsettledByMarkerOffset.isEmpty() ? 0 : unsettledByMarkerOffset.lastKey() + 1;
+    }
+
     /** Forgets the transactions that neither a truncation above {@code highWatermark} nor a read of the cache needs. */
     public void pruneRanges(long highWatermark, long cacheStartOffset) {
         settleMarkers(highWatermark);

@@ -59,7 +59,10 @@ class QuarantineRunbookTest {
 
         control.runCommand("partition", "force-election", "--all").assertFailure("--accept-data-loss");
         JsonNode elected = runJsonCommand("partition", "force-election", "--all", "--broker=0", "--accept-data-loss");
-        assertThat(elected.findValuesAsText("topic")).contains(TOPIC, "__consumer_offsets");
+        assertThat(elected.findValuesAsText("topic")).containsOnly(TOPIC);
+        assertThat(elected.findValuesAsText("leader")).containsOnly("0");
+        elected =
+                runJsonCommand("partition", "force-election", "__consumer_offsets", "--broker=0", "--accept-data-loss");
         assertThat(elected.findValuesAsText("leader")).containsOnly("0");
         assertThat(control.runCommand("quarantine", "restore", "--execute")
                         .assertExitCode(3)
