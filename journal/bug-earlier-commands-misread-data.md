@@ -13,6 +13,7 @@
 | 0.1.0 to 0.3.3: `topic`, `group`, `produce`, `consume` | Served. They use Kafka's protocol, so `consume` is an ordinary `read_uncommitted` consumer |
 | 0.1.0 to 0.3.3: `partition`, `broker`, `cluster`, `reassignment`, `quarantine` | Refused, with the release to use. They would overlook hidden topics |
 | 0.4.0: `quarantine`, `cluster finalize-upgrade` | Refused likewise |
+| 0.4.0: a change that can delete records | It gets no preview, which could omit a partition without a leader, and therefore asks |
 | 0.4.0: the others | Served. `transaction list` skips the offsets topic by itself, which no broker can tell |
 | `cluster recover` | No broker answers; the brokers' logs name the cause |
 | `log dump` | Fails on the first WAL entry |

@@ -37,6 +37,9 @@ public final class CommandVersions {
             case OperatorResponse.Cluster _ when featureVersion >= FeatureVersion.V4 -> FeatureVersion.V4;
             // Earlier ones restore aborted records, overlook offline shards, or miss the copies in the bucket.
             case OperatorResponse.QuarantineFiles _, OperatorResponse.QuarantineBytes _ -> FeatureVersion.V5;
+            // An earlier one takes a partition that nobody counted for one without deletions. After a refusal it asks.
+            case OperatorResponse.Deletions deletions
+            when !deletions.partitionCounts().isEmpty() -> FeatureVersion.V5;
             default -> FeatureVersion.V1;
         };
     }

@@ -19,6 +19,7 @@ import io.epochlog.storage.api.LogCompaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +98,19 @@ class OperatorVersionTest {
     void earlierCommandCannotFinalizeAnUpgrade() {
         assertRefused("epochlog-cli;version=4", new OperatorRequest.FinalizeUpgrade(), FeatureVersion.LATEST);
         assertThat(cluster.controller.requests).noneMatch(ControllerRequest.FinalizeUpgrade.class::isInstance);
+    }
+
+    @Test
+    void earlierCommandGetsOnlyThePreviewOfAChangeThatDeletesNothing() {
+        cluster.createTopic("events", 1, Map.of("retention.ms", "5000"));
+        String clientId = "epochlog-cli;version=4";
+
+        assertRefused(
+                clientId, new OperatorRequest.PreviewSettings("events", Map.of("retention.ms", "1"), List.of()), 5);
+        assertThat(callAsClient(
+                        clientId,
+                        new OperatorRequest.PreviewSettings("events", Map.of("retention.ms", "-1"), List.of())))
+                .isInstanceOf(OperatorResponse.Deletions.class);
     }
 
     private void assertRefused(String clientId, OperatorRequest request, int requiredVersion) {
