@@ -1,6 +1,7 @@
 package io.epochlog.groups;
 
 import com.google.re2j.Pattern;
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.common.RegexMatcher;
 import io.epochlog.groups.common.Responses;
 import io.epochlog.groups.partition.CoordinatorPartition;
@@ -16,6 +17,7 @@ import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
+import io.epochlog.runtime.order.RequestSender;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -67,6 +69,26 @@ final class TransactionAdminApi {
     }
 
     void endPendingTransaction(
+            PartitionId partitionId,
+            ProducerIdentity producer,
+            boolean committed,
+            RequestSource source,
+            Consumer<TransactionReply> callback) {
+        RequestSender sender = source.getSender();
+        router.submitToPartition(
+                partitionId,
+                new PendingRequest<Runnable>(
+                                (coordinatorPartition, reply) -> {
+                                    coordinatorPartition.getOrder().checkOperatorEnd(sender, producer);
+                                    reply.complete(() ->
+                                            resolvePendingTransaction(partitionId, producer, committed, callback));
+                                },
+                                _ -> () -> callback.accept(TransactionReply.RETRY),
+                                Runnable::run)
+                        .reportLateRequestTo(source));
+    }
+
+    private void resolvePendingTransaction(
             PartitionId partitionId,
             ProducerIdentity producer,
             boolean committed,

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TransactionService;
 import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
@@ -95,8 +96,9 @@ final class TransactionApi implements TransactionService {
             PartitionId partitionId,
             ProducerIdentity producer,
             boolean committed,
+            RequestSource source,
             Consumer<TransactionReply> callback) {
-        admin.endPendingTransaction(partitionId, producer, committed, callback);
+        admin.endPendingTransaction(partitionId, producer, committed, source, callback);
     }
 
     private void dispatchRequest(ApiMessage request, Client client) {

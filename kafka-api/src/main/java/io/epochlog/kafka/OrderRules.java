@@ -24,8 +24,6 @@ public final class OrderRules {
         READ_ONLY,
         /** The request names a member and its generation, and repeats what that generation has already decided. */
         FENCED_BY_GENERATION,
-        /** The request names a producer epoch. In protocol version 1, it can still end a later transaction. */
-        FENCED_BY_PRODUCER_EPOCH,
         /** The request replaces no data: it creates what is missing, or moves a log within its broker. */
         REPLACES_NO_DATA
     }
@@ -38,6 +36,7 @@ public final class OrderRules {
                 ApiKeys.ADD_PARTITIONS_TO_TXN,
                 ApiKeys.ADD_OFFSETS_TO_TXN,
                 ApiKeys.END_TXN,
+                ApiKeys.WRITE_TXN_MARKERS,
                 ApiKeys.TXN_OFFSET_COMMIT,
                 ApiKeys.OFFSET_COMMIT,
                 ApiKeys.OFFSET_DELETE,
@@ -81,7 +80,6 @@ public final class OrderRules {
                 ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
                 ApiKeys.DESCRIBE_CLIENT_QUOTAS,
                 ApiKeys.LIST_PARTITION_REASSIGNMENTS);
-        defineRule(Rule.FENCED_BY_PRODUCER_EPOCH, ApiKeys.WRITE_TXN_MARKERS);
         defineRule(Rule.FENCED_BY_GENERATION, ApiKeys.SYNC_GROUP, ApiKeys.HEARTBEAT);
         defineRule(Rule.REPLACES_NO_DATA, ApiKeys.METADATA, ApiKeys.FIND_COORDINATOR, ApiKeys.ALTER_REPLICA_LOG_DIRS);
     }

@@ -62,6 +62,7 @@ public interface TransactionService {
             PartitionId partitionId,
             ProducerIdentity producer,
             boolean committed,
+            RequestSource source,
             Consumer<TransactionReply> callback) {
         callback.accept(TransactionReply.RETRY);
     }

@@ -155,6 +155,11 @@ public final class CoordinatorOrder {
         recordCommits(sender, groupId, "", commits);
     }
 
+    /** For a WriteTxnMarkers, which can have been meant for the offsets of an earlier transaction. */
+    public void checkOperatorEnd(RequestSender sender, ProducerIdentity producer) {
+        refuseIf(order.mayBeLate(sender, createProducerKey(Kind.TRANSACTION_COMMIT, producer)));
+    }
+
     public void recordAbort(ProducerIdentity producer) {
         order.recordMarker(createAbortKey(producer));
     }

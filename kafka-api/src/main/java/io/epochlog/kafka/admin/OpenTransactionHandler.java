@@ -5,6 +5,7 @@ import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.ShardCall;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerPartitionResult;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerResult;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class OpenTransactionHandler {
     public void handleWriteMarkers(Exchange exchange, WriteTxnMarkersRequestData request) {
         WriteTxnMarkersResponseData response = new WriteTxnMarkersResponseData();
         CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
+        OrderedRequest source = new OrderedRequest(exchange, ApiKeys.WRITE_TXN_MARKERS);
         for (WritableTxnMarker marker : request.markers()) {
             WritableTxnMarkerResult markerResult = new WritableTxnMarkerResult().setProducerId(marker.producerId());
             response.markers().add(markerResult);
@@ -76,7 +79,7 @@ public final class OpenTransactionHandler {
                         result.setErrorCode(error.code());
                         barrier.completePart();
                     };
-                    endTransaction(exchange, topic.name(), index, marker, completion);
+                    endTransaction(exchange, source, topic.name(), index, marker, completion);
                 }
             }
         }
@@ -126,7 +129,12 @@ public final class OpenTransactionHandler {
     }
 
     private void endTransaction(
-            Exchange exchange, String topicName, int index, WritableTxnMarker marker, Consumer<Errors> completion) {
+            Exchange exchange,
+            OrderedRequest source,
+            String topicName,
+            int index,
+            WritableTxnMarker marker,
+            Consumer<Errors> completion) {
         PartitionId offsetsPartitionId = findOffsetsPartition(topicName, index);
         if (offsetsPartitionId != null) {
             listPendingProducers(offsetsPartitionId, completion, producers -> {
@@ -141,6 +149,7 @@ public final class OpenTransactionHandler {
                             offsetsPartitionId,
                             open,
                             marker.transactionResult(),
+                            source,
                             reply -> completion.accept(convertReply(marker, reply)));
                 }
             });
@@ -150,6 +159,8 @@ public final class OpenTransactionHandler {
             TransactionRange open = leader.getLog().getTransactions().findOpenTransaction(marker.producerId());
             if (open == null || open.producerEpoch() != marker.producerEpoch()) {
                 call.replyTo(completion).accept(explainMismatch(marker, open != null));
+            } else if (call.owner().participants().mayPrecedeTransaction(leader, open, source.getSender())) {
+                call.continueOnOrigin(() -> completion.accept(source.refuseLateRequest()));
             } else {
                 call.owner()
                         .participants()

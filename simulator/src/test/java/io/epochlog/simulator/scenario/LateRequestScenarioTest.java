@@ -7,6 +7,7 @@ import static io.epochlog.simulator.scenario.TransactionScenario.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.kafka.OrderRules;
+import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.client.TransactionRequests;
 import java.util.List;
 import java.util.function.Supplier;
@@ -180,6 +181,18 @@ final class LateRequestScenarioTest {
     }
 
     @Test
+    void operatorsAbortKeepsLaterTransactionThatHasOnlyOffsets() {
+        KafkaTestClient abandoned = producer.connectCoordinator();
+        producer.writeGroupOffset(2);
+
+        abandoned.sendRequest(createAbortMarker(Topic.OFFSETS_TOPIC_NAME), 1);
+        scenario.waitUntil(abandoned::isClosed);
+        producer.endTransaction(true);
+
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=2");
+    }
+
+    @Test
     void commitKeepsLaterOffsetOfTransaction() {
         KafkaTestClient abandoned = producer.connectCoordinator();
         producer.writeGroupOffset(2);
@@ -248,7 +261,7 @@ final class LateRequestScenarioTest {
             case ADD_PARTITIONS_TO_TXN -> createBeginConflict(requests.createAddPartitions(List.of(0)));
             case ADD_OFFSETS_TO_TXN -> createBeginConflict(requests.createAddOffsets());
             case END_TXN -> createEndConflict(requests.createEnd(true), 2);
-            case WRITE_TXN_MARKERS -> createEndConflict(createAbortMarker(), 1);
+            case WRITE_TXN_MARKERS -> createEndConflict(createAbortMarker(TOPIC_NAME), 1);
             case PRODUCE -> {
                 producer.writeValue(0, "aborted");
                 yield new Conflict(
@@ -351,13 +364,13 @@ final class LateRequestScenarioTest {
                         new SimpleRecord(0, new byte[] {'x'})));
     }
 
-    private ApiMessage createAbortMarker() {
+    private ApiMessage createAbortMarker(String topicName) {
         return new WriteTxnMarkersRequestData()
                 .setMarkers(List.of(new WriteTxnMarkersRequestData.WritableTxnMarker()
                         .setProducerId(requests.producerId())
                         .setProducerEpoch(requests.epoch())
                         .setTopics(List.of(new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
-                                .setName(TOPIC_NAME)
+                                .setName(topicName)
                                 .setPartitionIndexes(List.of(0))))));
     }
 
