@@ -16,7 +16,10 @@ librdkafka and kafka-python began at the log end, and their next commit replaced
 | The hidden topic's end offset for those | Right for `latest` only; it skips under `earliest` |
 | **The hidden offset; 0 after the purge; withhold only a hidden partition without a commit** | Chosen |
 
-**Cost.** A consumer that assigns itself a hidden topic's partition without a commit waits, also with its other partitions, until the topic is undeleted, recreated or purged, or its group is deleted.
+**Regression of the first version.** An independent tester, a model, showed that the wait is no corner case (`deleted-topic-blocks-other-topics`): librdkafka commits nothing in an empty partition, and Java, librdkafka
+and kafka-python then read nothing from their healthy topics until the purge, a day later, without an error. A request that also names an existing topic now gets offset 0 for such a partition.
+
+**Cost.** After an undeletion, such a consumer starts at that partition's earliest record, even with `auto.offset.reset=latest`. One that has only deleted topics waits until one is undeleted, recreated or purged.
 A request that names a deleted topic gets an offset where Kafka has none. No format changed.
 
 **Not covered.** A consumer that assigns itself the *new* name of `topic undelete --as` before that command gets no offset. No node knows that name yet.

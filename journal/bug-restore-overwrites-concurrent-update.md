@@ -14,7 +14,7 @@ superseded ones as `UNCERTAIN`, and tries again. After 1,000 refusals of one bat
 | Read the log again before each append | Leaves a race of one round trip |
 | Detect the race afterwards, and append the newer value again | Consumers see the old value meanwhile, and the repair has the same race |
 | Refuse while the topic has producers | No broker knows whether an idle producer is about to write |
-| **A conditional append** | Chosen. It needs no format: a leader of 0.4.0 refuses any base offset, so such a restore waits for the upgrade |
+| **A conditional append** | Chosen. It needs no format: a leader of 0.4.0 refuses any base offset, so such a restore waits for the upgrade. The tester of the fix found that error unclear, and it now names the remedy |
 
 **Cost.** One more header field is read for each batch. A restore beside a busy producer can fail, and must be repeated.
 

@@ -216,9 +216,18 @@ final class OffsetFetchApi {
             }
         } else {
             Map<String, Set<Integer>> answeredIndexes = new HashMap<>();
+            boolean namesExistingTopic = request.topics().stream()
+                    .anyMatch(
+                            topic -> coordinatorPartition.getTopics().findTopic(topic.topicId(), topic.name()) != null);
             request.topics()
                     .forEach(topic -> response.topics()
-                            .add(readTopic(coordinatorPartition, version, request.groupId(), topic, answeredIndexes)));
+                            .add(readTopic(
+                                    coordinatorPartition,
+                                    version,
+                                    request.groupId(),
+                                    topic,
+                                    namesExistingTopic,
+                                    answeredIndexes)));
         }
         response.topics().forEach(topic -> resolveOffsets(coordinatorPartition.getTopics(), topic));
         if (requireStable) {
@@ -256,6 +265,7 @@ final class OffsetFetchApi {
             short version,
             String groupId,
             OffsetFetchRequestTopics requested,
+            boolean namesExistingTopic,
             Map<String, Set<Integer>> answeredIndexes) {
         String topicKey = version >= OffsetFetchRequest.TOPIC_ID_MIN_VERSION
                 ? requested.topicId().toString()
@@ -274,7 +284,12 @@ final class OffsetFetchApi {
                                             .map(index -> describeAbsentOffset(index)
                                                     .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()))
                                             .toList()
-                                    : readAbsentTopic(coordinatorPartition, groupId, requested.name(), indexes));
+                                    : readAbsentTopic(
+                                            coordinatorPartition,
+                                            groupId,
+                                            requested.name(),
+                                            indexes,
+                                            namesExistingTopic));
         }
         Map<Integer, CommittedOffset> offsets = new HashMap<>(
                 coordinatorPartition.getOffsets().findOffsets(groupId, topic.name(), topic.id(), indexes));
@@ -293,9 +308,13 @@ final class OffsetFetchApi {
     }
 
     private static List<OffsetFetchResponsePartitions> readAbsentTopic(
-            CoordinatorPartition coordinatorPartition, String groupId, String topicName, List<Integer> indexes) {
+            CoordinatorPartition coordinatorPartition,
+            String groupId,
+            String topicName,
+            List<Integer> indexes,
+            boolean namesExistingTopic) {
         Map<Integer, CommittedOffset> offsets =
-                AbsentTopicOffsets.findOffsets(coordinatorPartition, groupId, topicName, indexes);
+                AbsentTopicOffsets.findOffsets(coordinatorPartition, groupId, topicName, indexes, namesExistingTopic);
         return indexes.stream()
                 .map(index ->
                         offsets.containsKey(index) ? describeOffset(offsets.get(index)) : describeUnstableOffset(index))

@@ -100,6 +100,10 @@ public final class LeaderClient implements RestoreTarget {
             if (error == Errors.OFFSET_OUT_OF_RANGE) {
                 return OptionalLong.empty();
             }
+            if (error == Errors.INVALID_RECORD && expectedOffset != ANY_OFFSET) {
+                throw error.exception(partition.errorMessage()
+                        + "; if the leader runs a release before 0.5.0, upgrade it before restoring a compacted topic");
+            }
             if (error != Errors.NONE && error != Errors.DUPLICATE_SEQUENCE_NUMBER) {
                 throw error.exception(partition.errorMessage());
             }

@@ -19,9 +19,16 @@ public final class AbsentTopicOffsets {
     /**
      * Omits the partitions for which no offset is right in both cases yet. A hidden topic's offsets are below a successor's first
      * offset, like offset 0, and so stand for its earliest record.
+     *
+     * @param namesExistingTopic whether the request does. Clients use none of its offsets while one is withheld, and a topic stays
+     *     hidden for a day, so its partitions without an offset then get offset 0, which skips nothing
      */
     public static Map<Integer, CommittedOffset> findOffsets(
-            CoordinatorPartition coordinatorPartition, String groupId, String topicName, List<Integer> indexes) {
+            CoordinatorPartition coordinatorPartition,
+            String groupId,
+            String topicName,
+            List<Integer> indexes,
+            boolean namesExistingTopic) {
         TopicCatalog topics = coordinatorPartition.getTopics();
         Topic hiddenTopic = topics.findLastDeletedTopic(topicName);
         Map<Integer, CommittedOffset> offsets = new TreeMap<>();
@@ -31,6 +38,9 @@ public final class AbsentTopicOffsets {
             offsets.putAll(coordinatorPartition
                     .getRestorableOffsets()
                     .findHiddenOffsets(new SavedOffsets.Key(groupId, hiddenTopic.id())));
+            if (namesExistingTopic) {
+                indexes.forEach(index -> offsets.putIfAbsent(index, createOffset(index, 0)));
+            }
         } else if (topics.isStable()) {
             indexes.forEach(index -> offsets.put(index, createOffset(index, 0)));
         }

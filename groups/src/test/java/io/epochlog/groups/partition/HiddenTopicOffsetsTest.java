@@ -11,6 +11,9 @@ import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,26 @@ class HiddenTopicOffsetsTest {
         };
         assertThat(fetchPartitionError(1)).isEqualTo(Errors.NONE);
         assertThat(client.fetchOffsets(1)).containsExactly(expectedOffset);
+    }
+
+    @Test
+    void uncommittedPartitionOfHiddenTopicDoesNotBlockExistingTopic() {
+        fixture.createTopic("orders", 1);
+        client.commitOffset(5, 0);
+        fixture.hideTopic("events", FIRST_OFFSET);
+
+        OffsetFetchResponseData response = fixture.call(
+                new OffsetFetchRequestData()
+                        .setGroupId("billing")
+                        .setTopics(List.of(
+                                new OffsetFetchRequestTopic().setName("events").setPartitionIndexes(List.of(0, 1)),
+                                new OffsetFetchRequestTopic().setName("orders").setPartitionIndexes(List.of(0)))),
+                7);
+
+        assertThat(response.topics().stream().flatMap(topic -> topic.partitions().stream()))
+                .allMatch(partition -> partition.errorCode() == 0)
+                .extracting(partition -> partition.committedOffset())
+                .containsExactly(5L, 0L, -1L);
     }
 
     @Test
