@@ -6,7 +6,8 @@
 
 **Fix.** A final error is held until the transaction is [rollback-only](rollback-only-transactions.md). The gap after a recreation is [no longer refused](bug-sequence-gap-outlasts-transaction.md).
 Reading found a second path: a recreation *inside* a transaction gives `INVALID_TXN_STATE`, which aiokafka also ignores. That transaction is rollback-only too.
+The first fix missed two more, found by rereading it: the access check removes a denied batch before the handler sees it, and in protocol version 2 an invalid first batch precedes its transaction. The report now begins that.
 
 **Cost.** A write at the coordinator per final error. An application that deliberately committed after a failed record is now fenced.
 
-**Tests.** `TransactionRefusalTest`. 26 of 60 seeds detect the mutation `REFUSED_BATCH_ALLOWS_COMMIT`.
+**Tests.** `TransactionRefusalTest`, `AuthorizationTest`. 26 of 60 seeds detect the mutation `REFUSED_BATCH_ALLOWS_COMMIT`.

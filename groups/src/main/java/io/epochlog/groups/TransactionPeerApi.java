@@ -41,6 +41,9 @@ record TransactionPeerApi(ControllerChannel controller, CoordinatorPartitionRout
         PendingRequest<TransactionReply> pending = TransactionApi.createRequest(
                 id,
                 (coordinator, _) -> {
+                    if (request.isBeginningReport()) {
+                        coordinator.addPartitions(id, request.producer(), List.of());
+                    }
                     if (request.isRefusalReport()) {
                         coordinator.markRollbackOnly(id, request.producer());
                         return TransactionReply.ENDED;

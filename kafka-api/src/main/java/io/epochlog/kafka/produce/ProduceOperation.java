@@ -53,9 +53,6 @@ final class ProduceOperation implements ResponseFrame {
     /** A waiting batch keeps its whole request in memory, so one below this part of it is copied. */
     private static final int RETAINED_REQUEST_DIVISOR = 4;
 
-    /** KIP-890: from this version on, a batch adds its partition to the transaction. */
-    private static final short FIRST_VERSION_ADDING_PARTITIONS = 12;
-
     private final BrokerContext context;
     private final ProduceShard origin;
     private final Int2ObjectMap<ProduceShard> shardsByIndex;
@@ -109,7 +106,7 @@ final class ProduceOperation implements ResponseFrame {
         transactionalId = request.isTransactional() ? request.getTransactionalId() : null;
         profile = exchange.getSession().getProfile();
         produceVersion = exchange.getVersion();
-        epochPerTransaction = produceVersion >= FIRST_VERSION_ADDING_PARTITIONS;
+        epochPerTransaction = produceVersion >= TransactionalBatch.FIRST_VERSION_ADDING_PARTITIONS;
         bytesReused = reused;
         openPartCount = 1;
         exchange.getSession().addProduceBytes(exchange.getSizeBytes());
@@ -268,18 +265,14 @@ final class ProduceOperation implements ResponseFrame {
                     validationError != null || entry == null ? validationError : findRefusal(entry.topic(), batch);
             if (refusal != null) {
                 refuseBatch(entry == null ? null : entry.topic(), refusal);
-                boolean transactionalHeader = transactionalId != null
-                        && batch.remaining() >= BatchHeader.SIZE_BYTES
-                        && TransactionBatches.isTransactional(batch, batch.position());
-                if (transactionalHeader || refusal.error().exception() instanceof RetriableException) {
+                ProducerIdentity producer = transactionalId == null ? null : TransactionalBatch.findProducer(batch);
+                if (producer != null || refusal.error().exception() instanceof RetriableException) {
                     // The leader has not seen this batch, and must not skip it when its successors are repeated.
                     exchange.getSession().renewConnectionId();
                 }
-                if (transactionalHeader) {
-                    producerId = BatchHeader.getProducerId(batch, batch.position());
-                    producerEpoch = BatchHeader.getProducerEpoch(batch, batch.position());
+                if (producer != null) {
                     recordCount = BatchHeader.getOffsetCount(batch, batch.position());
-                    reportFinalError();
+                    reportFinalError(producer);
                 }
             } else if (entry == null) {
                 boolean deleted = context.getImage().isDeletedForClients(topicKey.getId());
@@ -456,14 +449,14 @@ final class ProduceOperation implements ResponseFrame {
                 // In protocol version 1, a batch outside the transaction can be a delayed one, which the coordinator
                 // has judged.
                 if (transactional && (epochPerTransaction || status != AppendResult.Status.NO_TRANSACTION)) {
-                    reportFinalError();
+                    reportFinalError(new ProducerIdentity(producerId, producerEpoch));
                 }
             }
             completePart();
         }
 
         /** Holds a final error until the batch's transaction cannot commit, and replaces it if the coordinator does not answer. */
-        private void reportFinalError() {
+        private void reportFinalError(ProducerIdentity producer) {
             Errors error = Errors.forCode(errorCode);
             if (error.exception() instanceof RetriableException
                     || (error == Errors.MESSAGE_TOO_LARGE
@@ -474,9 +467,7 @@ final class ProduceOperation implements ResponseFrame {
             openPartCount++;
             context.participants()
                     .reportRefusal(
-                            new ProducerIdentity(producerId, producerEpoch),
-                            Objects.requireNonNull(transactionalId),
-                            rollbackOnly -> {
+                            producer, Objects.requireNonNull(transactionalId), epochPerTransaction, rollbackOnly -> {
                                 if (!rollbackOnly) {
                                     setError(ProduceErrors.UNREPORTED_REFUSAL);
                                 }

@@ -171,7 +171,7 @@ public final class AccessGate {
                         ? MessageUtil.toByteBufferAccessor(request, version).buffer()
                         : body);
         List<Consumer<ApiMessage>> edits = check.getResponseEdits();
-        return guardDelayedRequest(
+        Consumer<Exchange> guarded = guardDelayedRequest(
                 header, check.getImage(), image -> isAllowed(request, check.createRecheck(image)), exchange -> {
                     if (!edits.isEmpty()) {
                         exchange.addResponseEditor(response -> {
@@ -181,6 +181,10 @@ public final class AccessGate {
                     }
                     handler.accept(exchange);
                 });
+        DeniedTransaction denied = apiKey == ApiKeys.PRODUCE && check.findDenial() != null
+                ? DeniedTransaction.findIn(body, version)
+                : null;
+        return denied == null ? guarded : exchange -> denied.reportBeforeHandling(exchange, guarded);
     }
 
     /** {@code request} has only the entries that an earlier check allowed. */

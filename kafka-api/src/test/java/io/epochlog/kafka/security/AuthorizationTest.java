@@ -17,12 +17,18 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.SecurityImage;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.security.Acl;
+import io.epochlog.replication.transaction.TransactionReply;
+import io.epochlog.replication.transaction.TransactionRequest;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -48,6 +54,8 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
@@ -194,6 +202,40 @@ class AuthorizationTest {
             default -> sample;
         };
         checkRequiredAcls(() -> callApi(request, version), grants);
+    }
+
+    @Test
+    void deniedTransactionalBatchIsAnsweredOnlyAfterItsCoordinatorKnows() {
+        cluster.controller.commitRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, 1);
+        List<Consumer<TransactionReply>> reportCallbacks = new ArrayList<>();
+        cluster.getBroker(1)
+                .replicas()
+                .getTransactionParticipants()
+                .getChannel()
+                .setCoordinatorHandler((request, callback) -> {
+                    assertThat(((TransactionRequest.Verify) request).isRefusalReport())
+                            .isTrue();
+                    reportCallbacks.add(callback);
+                });
+        addAcl(createAcl(ResourceType.TRANSACTIONAL_ID, NAME, AclOperation.WRITE));
+        ProduceRequestData request = Requests.createProduce(
+                        topic,
+                        0,
+                        MemoryRecords.withTransactionalRecords(
+                                Compression.NONE, 7, (short) 0, 0, new SimpleRecord(new byte[1])))
+                .setTransactionalId(NAME);
+
+        alice.sendRequest(request, (short) 7);
+        cluster.simulation.runForMs(100);
+        reportCallbacks.getLast().accept(TransactionReply.ENDED);
+        assertThat(alice.receiveResponse(ApiMessage.class).toString()).matches(AUTHORIZATION_ERROR);
+
+        alice.sendRequest(request, (short) 7);
+        cluster.simulation.runForMs(100);
+        reportCallbacks.getLast().accept(TransactionReply.RETRY);
+        cluster.simulation.runForMs(100);
+        assertThat(alice.isClosed()).isTrue();
     }
 
     private void checkRequiredAcls(Supplier<String> call, String grants) {

@@ -87,12 +87,15 @@ public final class Participants {
     /**
      * Precedes the final error of a transactional batch, since some clients would commit without that batch. {@code callback} gets
      * whether the producer's transaction can no longer commit, and never runs inside the call.
+     *
+     * @param beginsTransaction whether the batch would have begun one, as in protocol version 2
      */
-    public void reportRefusal(ProducerIdentity producer, String transactionalId, Consumer<Boolean> callback) {
+    public void reportRefusal(
+            ProducerIdentity producer, String transactionalId, boolean beginsTransaction, Consumer<Boolean> callback) {
         if (isEnabled()
                 && TransactionChannel.findCoordinatorPartition(controller.getImage(), producer.producerId()) != null) {
             channel.sendRequest(
-                    TransactionRequest.Verify.createRefusalReport(producer, transactionalId),
+                    TransactionRequest.Verify.createRefusalReport(producer, transactionalId, beginsTransaction),
                     reply -> callback.accept(reply.status() != TransactionReply.Status.RETRY));
         } else {
             loop.execute(() -> callback.accept(true));

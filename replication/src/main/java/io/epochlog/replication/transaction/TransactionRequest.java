@@ -17,13 +17,27 @@ public sealed interface TransactionRequest {
     @WireTag(1)
     record Verify(ProducerIdentity producer, PartitionId partitionId, String transactionalId, boolean adding)
             implements TransactionRequest {
+        /** Stands for {@code adding} in a report, since a coordinator of release 0.4.0 would add the reserved partition. */
+        private static final PartitionId BEGINNING_REPORT_PARTITION_ID =
+                new PartitionId(REPORT_PARTITION_ID.topicId(), -2);
+
         /** Returns the request that makes the producer's ongoing transaction rollback-only. */
-        static Verify createRefusalReport(ProducerIdentity producer, String transactionalId) {
-            return new Verify(producer, REPORT_PARTITION_ID, transactionalId, false);
+        static Verify createRefusalReport(
+                ProducerIdentity producer, String transactionalId, boolean beginsTransaction) {
+            return new Verify(
+                    producer,
+                    beginsTransaction ? BEGINNING_REPORT_PARTITION_ID : REPORT_PARTITION_ID,
+                    transactionalId,
+                    false);
         }
 
         public boolean isRefusalReport() {
-            return partitionId.equals(REPORT_PARTITION_ID);
+            return partitionId.equals(REPORT_PARTITION_ID) || isBeginningReport();
+        }
+
+        /** Returns whether the report first begins a transaction, unless one is ongoing. */
+        public boolean isBeginningReport() {
+            return partitionId.equals(BEGINNING_REPORT_PARTITION_ID);
         }
     }
 

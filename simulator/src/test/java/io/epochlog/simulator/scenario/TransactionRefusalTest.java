@@ -38,15 +38,17 @@ final class TransactionRefusalTest {
         assertCommitFails(producer);
     }
 
-    @Test
-    void transactionWithInvalidBatchCannotCommit() {
-        TransactionScenario producer = startProducer(1);
-        producer.writeValue(0, "debit");
+    /** In protocol version 2, the coordinator knows no transaction yet. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void transactionWithInvalidFirstBatchCannotCommit(int protocolVersion) {
+        TransactionScenario producer = startProducer(protocolVersion);
+        producer.beginTransaction();
         MemoryRecords batch = MemoryRecords.withTransactionalRecords(
                 Compression.NONE,
                 producer.requests.producerId(),
                 producer.requests.epoch(),
-                1,
+                0,
                 new SimpleRecord(new byte[1]));
         // The record count is wrong, and the new timestamp updates the checksum.
         ByteBuffer bytes = batch.buffer();
@@ -54,9 +56,10 @@ final class TransactionRefusalTest {
         batch.batches().iterator().next().setMaxTimestamp(TimestampType.CREATE_TIME, 1);
 
         KafkaTestClient client = producer.scenario.connectClient(A);
-        client.sendRequest(producer.requests.createProduce(0, batch), 10);
+        client.sendRequest(producer.requests.createProduce(0, batch), protocolVersion == 1 ? 10 : 12);
 
         assertThat(client.receiveProduceResult()).isEqualTo("INVALID_RECORD");
+        producer.writeValue(0, "debit");
         assertCommitFails(producer);
     }
 
