@@ -320,6 +320,18 @@ final class ActiveController {
             ControllerRequest request,
             @Nullable RequestOrigin origin,
             Consumer<ControllerReply> replySender) {
+        if (origin != null && origin.isExpired(runtime.loop().getMonotonicMs())) {
+            batch.addCommitCallback(() -> replySender.accept(ControllerReply.Failure.reportExpiry()));
+            return;
+        }
+        if (origin != null && origin.checkOnly()) {
+            // No append can be withdrawn, so the broker sends the change only after the log has just committed an
+            // entry.
+            ControllerReply reply = batch.runAtomically(() -> ChangeOrder.checkConflicts(batch, request, origin));
+            batch.requireCommit();
+            batch.addCommitCallback(() -> replySender.accept(reply));
+            return;
+        }
         Runnable retry =
                 () -> queue.addOperation(laterBatch -> executeRequest(laterBatch, request, origin, replySender));
         if (firstOffsets.deferCreation(request, retry)) {

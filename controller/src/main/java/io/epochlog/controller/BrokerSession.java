@@ -214,7 +214,12 @@ final class BrokerSession {
                         heartbeat.sentMs(),
                         controller.getRetentionTime().getTimeMs())
                 : null;
-        sendMessage(new ControllerMessage.HeartbeatAck(confirmedMs, image.getIndex(), retentionTime));
+        sendMessage(new ControllerMessage.HeartbeatAck(
+                confirmedMs,
+                image.getIndex(),
+                retentionTime,
+                activationIndex,
+                controller.getRuntime().loop().getMonotonicMs()));
     }
 
     private void recordPersistence(BrokerMessage.ReportPersistence report) {

@@ -134,7 +134,7 @@ class MessageFuzzTest {
                         new ControllerRequest.CancelReassignment(partitionId),
                         new ControllerRequest.DeclareLost(new BrokerIncarnation(2, 1)))
                 .forEach(request -> messages.add(
-                        new BrokerMessage.Request(1, request, new RequestOrigin(1, 1_000, false, 1, false, 0))));
+                        new BrokerMessage.Request(1, request, new RequestOrigin(1, 1_000, false, 1, false, 0, 0))));
         messages.add(new BrokerMessage.Propose(
                 1,
                 List.of(

@@ -14,6 +14,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.disk.DiskReport;
 import io.epochlog.metadata.disk.WalPosition;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.disk.ProofFile;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.node.NodeRuntime;
@@ -40,6 +41,7 @@ public final class TestBroker implements BrokerDiskStatus {
     public final Map<PartitionId, LogPosition> positions = new HashMap<>();
     public final List<MetadataUpdate> updates = new ArrayList<>();
     public ControllerClient client;
+    public EventLoop loop;
     public UUID clusterId;
     public UUID directoryId;
     public WalPosition walPosition = new WalPosition(0, 0);
@@ -72,6 +74,7 @@ public final class TestBroker implements BrokerDiskStatus {
 
     public void startProcess() {
         NodeRuntime runtime = AliasedNetwork.startRuntime(node);
+        loop = runtime.loop();
         ProofFile proofFile = runtime.proofDirectory().openFile("test");
         if (!proofFile.readContent().hasRemaining()) {
             provenProcessIds.clear();

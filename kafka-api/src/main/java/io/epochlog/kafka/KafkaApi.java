@@ -36,6 +36,7 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.kafka.session.MemoryBudget;
 import io.epochlog.kafka.session.RefusalLog;
+import io.epochlog.kafka.session.RefusedDeletions;
 import io.epochlog.kafka.session.RequestLatencies;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
@@ -148,6 +149,7 @@ public final class KafkaApi {
                 replicas.findRemoteStorage(),
                 MemoryBudget.createBudget(settings, runtime.metrics()),
                 new RefusalLog(runtime, shared),
+                new RefusedDeletions(runtime.loop()),
                 failureGuard,
                 new RequestLatencies(runtime.metrics()),
                 new TimerWheel(runtime.loop()),

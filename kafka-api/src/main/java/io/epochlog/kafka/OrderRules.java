@@ -1,8 +1,10 @@
 package io.epochlog.kafka;
 
+import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.order.RequestOrder;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -13,6 +15,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 public final class OrderRules {
     private static final Map<ApiKeys, Rule> RULES = new EnumMap<>(ApiKeys.class);
+    private static final Map<Class<?>, Rule> OPERATOR_RULES = new LinkedHashMap<>();
 
     /** What protects later changes from a late request. */
     public enum Rule {
@@ -24,6 +27,13 @@ public final class OrderRules {
         READ_ONLY,
         /** The request names a member and its generation, and repeats what that generation has already decided. */
         FENCED_BY_GENERATION,
+        /** The request names a producer epoch. In protocol version 1, it can still end a later transaction. */
+        FENCED_BY_PRODUCER_EPOCH,
+        /**
+         * An operator states what a delay does not make false: that a named incarnation or another copy of the cluster has ended, or
+         * that a group has read records, which the coordinator compares with its current commits.
+         */
+        STATES_LASTING_FACT,
         /** The request replaces no data: it creates what is missing, or moves a log within its broker. */
         REPLACES_NO_DATA
     }
@@ -84,7 +94,60 @@ public final class OrderRules {
         defineRule(Rule.REPLACES_NO_DATA, ApiKeys.METADATA, ApiKeys.FIND_COORDINATOR, ApiKeys.ALTER_REPLICA_LOG_DIRS);
     }
 
+    static {
+        defineOperatorRule(
+                Rule.KEYED_AT_CONTROLLER,
+                OperatorRequest.ForceElection.class,
+                OperatorRequest.ForceElectionIgnoringUploads.class,
+                OperatorRequest.SetDraining.class,
+                OperatorRequest.Decommission.class,
+                OperatorRequest.CancelDecommission.class,
+                OperatorRequest.ReassignShards.class,
+                OperatorRequest.SetProtection.class,
+                OperatorRequest.UndeleteTopic.class,
+                OperatorRequest.PurgeTopic.class,
+                OperatorRequest.UndeleteRecords.class,
+                OperatorRequest.PurgeRecords.class);
+        defineOperatorRule(
+                Rule.READ_ONLY,
+                OperatorRequest.DescribeCluster.class,
+                OperatorRequest.DescribeTopic.class,
+                OperatorRequest.DescribeReplicas.class,
+                OperatorRequest.ChecksumRange.class,
+                OperatorRequest.DescribeControllers.class,
+                OperatorRequest.DescribeGaps.class,
+                OperatorRequest.ListSlowBrokers.class,
+                OperatorRequest.ListQuarantineFiles.class,
+                OperatorRequest.ReadQuarantineFile.class,
+                OperatorRequest.ListWritablePartitions.class,
+                OperatorRequest.DescribeFeatureVersion.class,
+                OperatorRequest.PreviewSettings.class,
+                OperatorRequest.DescribeUsage.class,
+                OperatorRequest.ListRefusedProducers.class,
+                OperatorRequest.DescribeRelease.class,
+                OperatorRequest.ListHiddenTopics.class,
+                OperatorRequest.ListDeletedOffsets.class,
+                OperatorRequest.ListBucketProblems.class);
+        defineOperatorRule(
+                Rule.STATES_LASTING_FACT,
+                OperatorRequest.DeclareLost.class,
+                OperatorRequest.DeclareStopped.class,
+                OperatorRequest.ClaimBucket.class,
+                OperatorRequest.ReleaseOffsets.class);
+        defineOperatorRule(
+                Rule.REPLACES_NO_DATA, OperatorRequest.FinalizeUpgrade.class, OperatorRequest.AddControllers.class);
+        for (Class<?> type : OperatorRequest.class.getPermittedSubclasses()) {
+            Invariants.checkState(OPERATOR_RULES.containsKey(type), "request=%s has no entry in OrderRules", type);
+        }
+    }
+
     private OrderRules() {}
+
+    public static List<Class<?>> listOperatorRequests(Rule rule) {
+        return OPERATOR_RULES.keySet().stream()
+                .filter(type -> OPERATOR_RULES.get(type) == rule)
+                .toList();
+    }
 
     public static List<ApiKeys> listApis(Rule rule) {
         return RULES.keySet().stream().filter(key -> RULES.get(key) == rule).toList();
@@ -92,6 +155,12 @@ public final class OrderRules {
 
     static boolean hasRule(ApiKeys apiKey) {
         return RULES.containsKey(apiKey);
+    }
+
+    private static void defineOperatorRule(Rule rule, Class<?>... types) {
+        for (Class<?> type : types) {
+            Invariants.checkState(OPERATOR_RULES.put(type, rule) == null, "request=%s has two order rules", type);
+        }
     }
 
     private static void defineRule(Rule rule, ApiKeys... apiKeys) {

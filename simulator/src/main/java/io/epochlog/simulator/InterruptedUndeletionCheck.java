@@ -249,14 +249,7 @@ final class InterruptedUndeletionCheck {
     }
 
     private void executeRequest(Supplier<ControllerRequest> requestFactory) {
-        waitUntil("an operator's request", () -> {
-            List<ControllerReply> replies = new ArrayList<>();
-            ControllerRequest request = requestFactory.get();
-            cluster.sendRequest(cluster.getBrokerIds().getFirst(), request, replies::add);
-            simulation.tryRunUntil(() -> !replies.isEmpty(), TIMEOUT_MS);
-            cluster.getTimeline().recordEvent(null, request + ": " + replies);
-            return !replies.isEmpty() && !(replies.getFirst() instanceof ControllerReply.Failure);
-        });
+        waitUntil("an operator's request", () -> cluster.tryExecuteRequest(requestFactory.get(), TIMEOUT_MS));
     }
 
     private int findCoordinatorId() {

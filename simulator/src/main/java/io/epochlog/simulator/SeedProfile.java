@@ -10,6 +10,7 @@ public record SeedProfile(
         int initialFeatureVersion,
         boolean withTransactions,
         boolean withUndeletion,
+        boolean withLateChanges,
         boolean withTiering,
         boolean withShards) {
     public boolean hasFaults(FaultKind... requiredKinds) {

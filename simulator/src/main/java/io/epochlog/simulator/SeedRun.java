@@ -57,6 +57,7 @@ public final class SeedRun {
     private final boolean withTransactions;
     private final boolean withRacks;
     private final boolean withUndeletion;
+    private final boolean withLateChanges;
     private final @Nullable TieringWorkload tiering;
     private final List<ClientActor> actors = new ArrayList<>();
     private final Set<Long> producerIds = new HashSet<>();
@@ -71,6 +72,7 @@ public final class SeedRun {
         layout = ControllerLayout.drawLayout(seed, variant);
         withTransactions = TransactionWorkload.isEnabled(seed, variant);
         withUndeletion = InterruptedUndeletionCheck.isEnabled(seed, variant, kinds);
+        withLateChanges = LateChangeCheck.isEnabled(seed, variant, kinds);
         withRacks = FollowerReadWorkload.isEnabled(seed);
         cluster = new SimulatedCluster(
                 simulation,
@@ -118,6 +120,7 @@ public final class SeedRun {
                 run.variant.initialFeatureVersion(),
                 run.withTransactions,
                 run.withUndeletion,
+                run.withLateChanges,
                 run.tiering != null,
                 run.cluster.hasShards());
     }
@@ -198,6 +201,10 @@ public final class SeedRun {
         }
         if (withUndeletion) {
             new InterruptedUndeletionCheck(cluster, checker).runCheck();
+            awaitQuiescence();
+        }
+        if (withLateChanges) {
+            new LateChangeCheck(cluster, checker).runCheck();
             awaitQuiescence();
         }
         Invariants.checkState(

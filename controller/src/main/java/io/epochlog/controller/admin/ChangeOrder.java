@@ -13,6 +13,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.metadata.setting.ClusterSettings;
+import io.epochlog.metadata.setting.TopicConfig;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,14 +25,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one administrative request from undoing a later one. Kafka's requests carry no time, so a request can be as old as its
- * connection. It is refused if another connection has set one of its resources to another value in that time, or has
- * deleted a topic of the same name.
+ * The keys of administrative requests under the rule for late requests. Kafka's requests carry no time, so a request can be as old as
+ * its connection. It is refused if another connection has changed one of its keys in that time; {@link RecentChanges} knows that.
  */
 public final class ChangeOrder {
+    private static final String ACL_REMOVALS = "the ACLs";
+
     private final ControllerState state;
     private final @Nullable RequestOrigin origin;
     private final List<ControllerRecord> records = new ArrayList<>();
+    private boolean overridesSameClient;
 
     private ChangeOrder(ControllerState state, @Nullable RequestOrigin origin) {
         this.state = state;
@@ -46,12 +49,15 @@ public final class ChangeOrder {
             Supplier<ControllerReply> operation) {
         ChangeOrder order = new ChangeOrder(batch.getState(), origin);
         order.checkRequest(request);
-        if (origin != null && origin.checkOnly()) {
-            return new ControllerReply.Success();
-        }
         ControllerReply reply = operation.get();
         order.records.forEach(batch::addVersion3Record);
         return reply;
+    }
+
+    /** Like {@link #executeRequest}, without any effect. */
+    public static ControllerReply checkConflicts(WriteBatch batch, ControllerRequest request, RequestOrigin origin) {
+        new ChangeOrder(batch.getState(), origin).checkRequest(request);
+        return new ControllerReply.Success();
     }
 
     /** Below feature version 3, no controller learns the changes that another has recorded. Call at each activation and upgrade. */
@@ -61,41 +67,50 @@ public final class ChangeOrder {
                 RecentChanges.NO_CONNECTION, batch.getImage().getIndex()));
     }
 
+    /** Has no default branch, so that each new request must state its keys. */
     private void checkRequest(ControllerRequest request) {
         switch (request) {
-            case ControllerRequest.CreateTopic create
-            when !create.validateOnly() && state.getImage().findTopic(create.name()) == null ->
-                addChange(describeTopic(create.name()), create.topicId());
-            case ControllerRequest.DeleteTopic delete ->
-                findTopicName(delete.topicId()).ifPresent(name -> {
-                    addChange(describeTopic(name), request);
-                    addChange(describeDeletion(name), request);
-                });
-            case ControllerRequest.UndeleteTopic undelete
-            when findTopicName(undelete.topicId()).isEmpty() -> addChange(describeTopic(undelete.name()), request);
-            case ControllerRequest.AlterTopicSettings alter
-            when !alter.validateOnly() -> {
-                Map<String, String> values = new TreeMap<>(alter.settings());
-                alter.resetKeys().forEach(key -> values.putIfAbsent(key, "default"));
-                values.forEach((key, value) -> addTopicChange(alter.topicId(), "setting=" + key.strip(), value));
+            case ControllerRequest.CreateTopic create -> {
+                if (!create.validateOnly() && state.getImage().findTopic(create.name()) == null) {
+                    allowOverride();
+                    addChange(describeTopic(create.name()), create.topicId());
+                }
             }
-            case ControllerRequest.AlterClusterSettings alter
-            when !alter.validateOnly() -> {
-                Map<String, String> values = new TreeMap<>(alter.settings());
-                alter.resetKeys().forEach(key -> values.putIfAbsent(key, "default"));
-                values.forEach((key, value) ->
-                        addChange("the cluster-wide setting=" + ClusterSettings.normalizeKey(key), value));
+            case ControllerRequest.DeleteTopic delete -> addTopicDeletion(delete);
+            case ControllerRequest.UndeleteTopic undelete -> {
+                if (findTopicName(undelete.topicId()).isEmpty()) {
+                    addChange(describeTopic(undelete.name()), request);
+                    addUndeletion(undelete.topicId());
+                }
             }
-            case ControllerRequest.AlterQuotas alter -> {
-                Map<String, String> values = new TreeMap<>(alter.values());
-                alter.removedKeys().forEach(key -> values.putIfAbsent(key, "default"));
-                values.forEach((key, value) -> addChange("quota=" + key + " of " + alter.entity(), value));
+            case ControllerRequest.AlterTopicSettings alter -> addTopicSettings(alter);
+            case ControllerRequest.AlterClusterSettings alter -> {
+                if (!alter.validateOnly()) {
+                    mergeValues(alter.settings(), alter.resetKeys())
+                            .forEach((key, value) ->
+                                    addChange("the cluster-wide setting=" + ClusterSettings.normalizeKey(key), value));
+                }
             }
+            case ControllerRequest.AlterQuotas alter ->
+                mergeValues(alter.values(), alter.removedKeys())
+                        .forEach((key, value) -> addChange("quota=" + key + " of " + alter.entity(), value));
             case ControllerRequest.SetProtection protection ->
                 addTopicChange(
                         protection.topicId(), "the protection by group=" + protection.groupId(), protection.enabled());
-            case ControllerRequest.AddPartitions add when !add.validateOnly() -> checkNotRecreated(add.topicId());
-            case ControllerRequest.DeleteRecords delete -> addRecordDeletion(delete);
+            case ControllerRequest.AddPartitions add -> {
+                if (!add.validateOnly()) {
+                    checkNotRecreated(add.topicId());
+                }
+            }
+            // The leader compares a deletion up to the high watermark with the appends.
+            case ControllerRequest.DeleteRecords delete -> {
+                checkNotRecreated(delete.partitionId().topicId());
+                checkNotUndeleted(delete.partitionId().topicId());
+            }
+            case ControllerRequest.UndeleteRecords undelete ->
+                listTopicIds(undelete.startOffsets()).forEach(this::addUndeletion);
+            case ControllerRequest.PurgeRecords purge ->
+                listTopicIds(purge.startOffsets()).forEach(this::checkNotUndeleted);
             case ControllerRequest.Reassign move -> addPartitionChange(move.partitionId(), "assignment", request);
             case ControllerRequest.ReassignShards moves ->
                 moves.targetsByPartition()
@@ -106,28 +121,95 @@ public final class ChangeOrder {
             case ControllerRequest.ForceElection force ->
                 addPartitionChange(
                         force.partitionId(), "forced leader", state.getImage().getIndex());
-            case ControllerRequest.AlterAcls alter ->
-                alter.acls().forEach(acl -> addChange(acl.toString(), alter.present()));
+            case ControllerRequest.AlterAcls alter -> addAcls(alter);
             case ControllerRequest.AlterUser alter ->
                 addChange("user=" + alter.userName(), List.of(alter.verifiers().hashCode(), alter.removedMechanisms()));
             case ControllerRequest.SetReassignmentThrottle _ -> addChange("the reassignment throttle", request);
             case ControllerRequest.SetDraining drain -> addChange("brokerId=" + drain.brokerId(), request);
             case ControllerRequest.Decommission(int brokerId) -> addChange("brokerId=" + brokerId, request);
             case ControllerRequest.CancelDecommission(int brokerId) -> addChange("brokerId=" + brokerId, request);
-            default -> {}
+            // Each names a registration, and says nothing about a later one.
+            case ControllerRequest.DeclareLost _, ControllerRequest.DeclareStopped _ -> {}
+            // These replace no data.
+            case ControllerRequest.ElectPreferredLeader _,
+                    ControllerRequest.FinalizeUpgrade _,
+                    ControllerRequest.AddControllers _ -> {}
+            // These only read.
+            case ControllerRequest.RefreshMetadata _,
+                    ControllerRequest.ListHiddenTopics _,
+                    ControllerRequest.GetLineage _,
+                    ControllerRequest.DescribeControllers _,
+                    ControllerRequest.ListReassignments _ -> {}
+            // Brokers send these on their own behalf.
+            case ControllerRequest.AllocateProducerIds _,
+                    ControllerRequest.BindProducerIds _,
+                    ControllerRequest.StopBroker _,
+                    ControllerRequest.SetListeners _,
+                    ControllerRequest.RestoreLineages _,
+                    ControllerRequest.ExpireRecords _,
+                    ControllerRequest.RegisterBucket _,
+                    ControllerRequest.CommitRemotePointer _ -> {}
         }
     }
 
-    /** An explicit offset deletes the same records whenever it arrives, so it is recorded but not compared. */
-    private void addRecordDeletion(ControllerRequest.DeleteRecords delete) {
-        checkNotRecreated(delete.partitionId().topicId());
-        String resource = "the log start of partition=" + delete.partitionId();
-        UUID resourceHash = RecentChanges.createLogStartHash(computeHash(resource));
-        if (delete.toHighWatermark()) {
-            addChange(resource, resourceHash, delete.offset());
-        } else {
-            recordChange(resource, resourceHash, computeHash(String.valueOf(delete.offset())));
+    /** A hidden topic has no name, and can have been undeleted, written to and deleted again since a purge was sent. */
+    private void addTopicDeletion(ControllerRequest.DeleteTopic delete) {
+        if (delete.purge()) {
+            checkNotUndeleted(delete.topicId());
         }
+        findTopicName(delete.topicId()).ifPresent(name -> {
+            addChange(describeTopic(name), delete);
+            addChange(describeDeletion(name), delete);
+        });
+    }
+
+    /** A destructive setting must also follow the topic's creation, or it could delete records of a topic that its sender never saw. */
+    private void addTopicSettings(ControllerRequest.AlterTopicSettings alter) {
+        Topic topic = state.getImage().findTopic(alter.topicId());
+        if (alter.validateOnly() || topic == null || topic.isHidden()) {
+            return;
+        }
+        if (isDestructive(alter, topic.config())) {
+            checkUnchanged(describeTopic(topic.name()));
+            checkNotUndeleted(topic.id());
+        } else {
+            allowOverride();
+        }
+        mergeValues(alter.settings(), alter.resetKeys())
+                .forEach((key, value) -> addTopicChange(topic.id(), "setting=" + key.strip(), value));
+    }
+
+    /** The execution reports invalid settings, since a failed check would fail the request's other topics too. */
+    private static boolean isDestructive(ControllerRequest.AlterTopicSettings alter, TopicConfig config) {
+        try {
+            return config.mergeSettings(alter.settings(), alter.resetKeys()).mayDeleteMoreThan(config);
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    /** A removal that precedes a late creation matches nothing, so all removals also share one key. */
+    private void addAcls(ControllerRequest.AlterAcls alter) {
+        if (alter.onlyRemovesPermissions()) {
+            allowOverride();
+        }
+        if (!alter.present()) {
+            recordChange(ACL_REMOVALS, false);
+        } else if (alter.acls().stream()
+                .anyMatch(
+                        acl -> acl.allowed() && !state.getImage().getSecurity().containsAcl(acl))) {
+            checkUnchanged(ACL_REMOVALS);
+        }
+        alter.acls().forEach(acl -> addChange(acl.toString(), alter.present()));
+    }
+
+    private void addUndeletion(UUID topicId) {
+        checkNotUndeleted(topicId);
+        recordChange(describeUndeletion(topicId), true);
+    }
+
+    private void checkNotUndeleted(UUID topicId) {
+        checkUnchanged(describeUndeletion(topicId));
     }
 
     private void addPartitionChange(PartitionId partitionId, String property, Object value) {
@@ -141,45 +223,49 @@ public final class ChangeOrder {
 
     /** The broker resolved the topic's name only when the request arrived. */
     private void checkNotRecreated(UUID topicId) {
-        findTopicName(topicId).map(ChangeOrder::describeDeletion).ifPresent(resource -> {
-            if (isForeignChange(findConcurrentChange(resource, computeHash(resource)))) {
-                throw createConflict(resource);
-            }
-        });
+        findTopicName(topicId).map(ChangeOrder::describeDeletion).ifPresent(this::checkUnchanged);
+    }
+
+    private void checkUnchanged(String resource) {
+        if (isForeignChange(findConcurrentChange(resource))) {
+            throw createConflict(resource);
+        }
     }
 
     private void addChange(String resource, Object value) {
-        addChange(resource, computeHash(resource), value);
-    }
-
-    private void addChange(String resource, UUID resourceHash, Object value) {
-        UUID valueHash = computeHash(value.toString());
-        ControllerRecord.AddChange concurrent = findConcurrentChange(resource, resourceHash);
-        if (concurrent != null && !concurrent.valueHash().equals(valueHash) && isForeignChange(concurrent)) {
+        ControllerRecord.AddChange concurrent = findConcurrentChange(resource);
+        if (concurrent != null
+                && !concurrent.valueHash().equals(computeHash(value.toString()))
+                && isForeignChange(concurrent)) {
             throw createConflict(resource);
         }
-        recordChange(resource, resourceHash, valueHash);
+        recordChange(resource, value);
+    }
+
+    /** Call only for a request whose late execution neither deletes records nor grants access. */
+    private void allowOverride() {
+        overridesSameClient = origin != null && origin.overridesSameClient();
     }
 
     private boolean isForeignChange(ControllerRecord.@Nullable AddChange concurrent) {
         return concurrent != null
-                && !(origin != null && origin.overridesSameClient() && origin.clientHash() == concurrent.clientHash());
+                && !(overridesSameClient && origin != null && origin.clientHash() == concurrent.clientHash());
     }
 
-    private void recordChange(String resource, UUID resourceHash, UUID valueHash) {
+    private void recordChange(String resource, Object value) {
         // Repeating another connection's value does not entitle this connection's next request to replace it.
-        long connectionId = origin == null || findConcurrentChange(resource, resourceHash) != null
+        long connectionId = origin == null || findConcurrentChange(resource) != null
                 ? RecentChanges.NO_CONNECTION
                 : origin.connectionId();
         records.add(new ControllerRecord.AddChange(
-                resourceHash,
-                valueHash,
+                computeHash(resource),
+                computeHash(value.toString()),
                 connectionId,
                 origin == null ? 0 : origin.clientHash(),
                 state.getImage().getIndex()));
     }
 
-    private ControllerRecord.@Nullable AddChange findConcurrentChange(String resource, UUID resourceHash) {
+    private ControllerRecord.@Nullable AddChange findConcurrentChange(String resource) {
         if (origin == null) {
             return null;
         }
@@ -188,7 +274,17 @@ public final class ChangeOrder {
                         < state.getImage().getGeneration()) {
             throw createConflict(resource);
         }
-        return state.getRecentChanges().findConcurrentChange(resourceHash, origin);
+        return state.getRecentChanges().findConcurrentChange(computeHash(resource), origin);
+    }
+
+    private static Map<String, String> mergeValues(Map<String, String> values, List<String> resetKeys) {
+        Map<String, String> merged = new TreeMap<>(values);
+        resetKeys.forEach(key -> merged.putIfAbsent(key, "default"));
+        return merged;
+    }
+
+    private static List<UUID> listTopicIds(Map<PartitionId, Long> offsets) {
+        return offsets.keySet().stream().map(PartitionId::topicId).distinct().toList();
     }
 
     private Optional<String> findTopicName(UUID topicId) {
@@ -203,6 +299,11 @@ public final class ChangeOrder {
 
     private static String describeDeletion(String name) {
         return "the ID of " + describeTopic(name);
+    }
+
+    /** One key for all partitions, so that no request adds many keys. */
+    private static String describeUndeletion(UUID topicId) {
+        return "the undeleted records of topicId=" + topicId;
     }
 
     private static UUID computeHash(String text) {

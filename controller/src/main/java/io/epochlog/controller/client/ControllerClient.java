@@ -96,6 +96,10 @@ public final class ControllerClient implements ControllerChannel {
     /** The oldest heartbeat reply that the image does not reflect yet. */
     private ControllerMessage.@Nullable HeartbeatAck pendingAck;
 
+    /** The monotonic time of the controller with {@code clockActivationIndex}, minus this broker's. */
+    private long controllerClockOffsetMs;
+
+    private long clockActivationIndex;
     private long lastConfirmationMs;
     private long lastWarningMs;
 
@@ -271,13 +275,8 @@ public final class ControllerClient implements ControllerChannel {
             BooleanSupplier isAbandoned,
             long timeoutMs,
             Consumer<ControllerReply> callback) {
-        RequestOrigin uniqueOrigin = new RequestOrigin(
-                processId.getLeastSignificantBits() + origin.connectionId(),
-                origin.imageIndex(),
-                origin.checkOnly(),
-                origin.clientHash(),
-                origin.overridesSameClient(),
-                origin.checkedImageIndex());
+        RequestOrigin uniqueOrigin =
+                origin.withConnectionId(processId.getLeastSignificantBits() + origin.connectionId());
         BrokerMessage.Request message = requests.addRequest(request, uniqueOrigin, isAbandoned, timeoutMs, callback);
         if (!isAbandoned.getAsBoolean()) {
             transmitRequest(message);
@@ -311,14 +310,42 @@ public final class ControllerClient implements ControllerChannel {
                     ControllerError.INVALID_REQUEST,
                     "the active controller runs an earlier release, which lacks " + requestType.getSimpleName());
             runtime.loop().execute(() -> requests.completeRequest(message.requestId(), failure));
-        } else if (message.origin() != null
-                && message.origin().checkOnly()
-                && links.isActiveBelowVersion(FeatureVersion.V3)) {
+        } else if (message.origin() == null) {
+            links.sendToActive(message);
+        } else {
+            transmitClientChange(message, message.origin());
+        }
+    }
+
+    /** A change waits for the active controller's first acknowledgement, whose time converts its deadline. */
+    private void transmitClientChange(BrokerMessage.Request message, RequestOrigin origin) {
+        if (origin.isExpired(runtime.loop().getMonotonicMs())) {
+            runtime.loop()
+                    .execute(() ->
+                            requests.completeRequest(message.requestId(), ControllerReply.Failure.reportExpiry()));
+        } else if (origin.checkOnly() && links.isActiveBelowVersion(FeatureVersion.V3)) {
             // That controller would not receive the origin, and would execute the request.
             links.sendToActive(
                     new BrokerMessage.Request(message.requestId(), new ControllerRequest.RefreshMetadata(), null));
-        } else {
+        } else if (links.isActiveBelowVersion(FeatureVersion.V5)) {
             links.sendToActive(message);
+        } else if (clockActivationIndex == links.getActivationIndex()) {
+            links.sendToActive(new BrokerMessage.Request(
+                    message.requestId(), message.request(), origin.shiftDeadline(controllerClockOffsetMs)));
+        }
+    }
+
+    /** The time in transit is missing from the offset, so a converted deadline can only be early. */
+    private void updateControllerClock(ControllerMessage.HeartbeatAck ack) {
+        if (ack.activationIndex() == 0 || ack.activationIndex() != links.getActivationIndex()) {
+            return;
+        }
+        controllerClockOffsetMs = ack.controllerTimeMs() - runtime.loop().getMonotonicMs();
+        if (clockActivationIndex != ack.activationIndex()) {
+            clockActivationIndex = ack.activationIndex();
+            requests.listUnanswered().stream()
+                    .filter(message -> message.origin() != null)
+                    .forEach(this::transmitRequest);
         }
     }
 
@@ -463,6 +490,7 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     private void handleAck(ControllerMessage.HeartbeatAck ack) {
+        updateControllerClock(ack);
         if (ack.retentionTime() != null) {
             retentionTimeListener.accept(ack.retentionTime());
         }

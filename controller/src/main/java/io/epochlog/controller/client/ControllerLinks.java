@@ -83,6 +83,11 @@ final class ControllerLinks {
         return activeLink == null ? -1 : activeLink.controllerId;
     }
 
+    /** Returns 0 if no controller claims to be active. */
+    long getActivationIndex() {
+        return activeStatus.activationIndex();
+    }
+
     /** Returns the broker's latest incarnation, as the active controller last stated it. */
     long getStatedIncarnation() {
         return activeStatus.incarnation();

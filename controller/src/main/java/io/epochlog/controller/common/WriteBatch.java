@@ -104,6 +104,13 @@ public final class WriteBatch {
         }
     }
 
+    /** Makes this batch a log entry, so that its callbacks prove that a quorum can write. */
+    public void requireCommit() {
+        if (records.isEmpty()) {
+            addRecord(new ControllerRecord.SetFirstEpoch(state.getFirstEpoch()));
+        }
+    }
+
     /** Makes the image's index increase with this entry, even if nothing in the image changes. */
     private void advanceImageIndex() {
         if (records.stream().noneMatch(ControllerRecord.ChangeImage.class::isInstance)) {

@@ -64,12 +64,18 @@ public sealed interface ControllerMessage {
         }
     }
 
-    /** {@code sentMs} is that of the heartbeat, or earlier if the broker timeout is below 1 s. */
+    /**
+     * @param sentMs that of the heartbeat, or earlier if the broker timeout is below 1 s
+     * @param controllerTimeMs the monotonic time of the controller that has {@code activationIndex}, for the deadlines of requests
+     */
     @WireTag(4)
     record HeartbeatAck(
             long sentMs,
             long imageIndex,
-            @Since(4) @Nullable RetentionTimeSample retentionTime) implements ControllerMessage {}
+            @Since(4) @Nullable RetentionTimeSample retentionTime,
+            @Since(5) long activationIndex,
+            @Since(5) long controllerTimeMs)
+            implements ControllerMessage {}
 
     /** Images from {@code imageIndex} on reflect the reply. */
     @WireTag(5)

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -54,9 +55,10 @@ class ChangeOrderTest {
 
     @Test
     void acceptsChangesOfOneConnectionAndOfOtherResourcesAcrossFailover() {
-        RequestOrigin origin = openConnection();
         UUID topicId = cluster.createTopic("events", 1);
-        assertAccepted(openConnection(), createRetentionChange(cluster.createTopic("other", 1), 5));
+        RequestOrigin origin = openConnection();
+        UUID otherTopicId = cluster.createTopic("other", 1);
+        assertAccepted(openConnection(), createRetentionChange(otherTopicId, 5));
         assertAccepted(origin, createRetentionChange(topicId, 1_000));
         cluster.failOverController();
 
@@ -203,7 +205,6 @@ class ChangeOrderTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void refusesSettingThatWasSentBeforeItsTopicFirstExisted() {
         RequestOrigin delayed = openConnection();
         UUID topicId = cluster.createTopic("events", 1);
@@ -212,6 +213,63 @@ class ChangeOrderTest {
 
         assertThat(cluster.getImage().findTopic(topicId).config().getRetentionMs())
                 .isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retention.ms, 1000, true",
+        "retention.bytes, 1000, true",
+        "undelete.retention.ms, 0, true",
+        "cleanup.policy, compact, true",
+        "retention.ms, -1, false",
+        "segment.ms, 1000, false",
+        "max.message.bytes, 1000, false"
+    })
+    void onlyDestructiveSettingMustFollowTheCreationAndCannotOverride(String key, String value, boolean destructive) {
+        RequestOrigin delayed = openConnection();
+        UUID topicId = cluster.createTopic("events", 1);
+        var change = new ControllerRequest.AlterTopicSettings(topicId, Map.of(key, value), List.of(), false);
+        assertRefusedIf(destructive, delayed, change);
+
+        RequestOrigin overriding = openOverridingConnection();
+        assertAccepted(
+                openConnection(), new ControllerRequest.AlterTopicSettings(topicId, Map.of(), List.of(key), false));
+        assertRefusedIf(destructive, overriding, change);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "false, false, true", "false, true, false"})
+    void sameClientOverridesOnlyWithRemovalOfPermission(boolean present, boolean allowed, boolean refused) {
+        List<Acl> acls = List.of(new Acl("User:alice", "*", 2, "events", false, 3, allowed));
+        RequestOrigin delayed = openOverridingConnection();
+        assertAccepted(openConnection(), new ControllerRequest.AlterAcls(acls, !present));
+
+        assertRefusedIf(refused, delayed, new ControllerRequest.AlterAcls(acls, present));
+    }
+
+    @Test
+    void refusesGrantThatFollowsRemovalWithoutMatch() {
+        var grant =
+                new ControllerRequest.AlterAcls(List.of(new Acl("User:alice", "*", 2, "events", false, 3, true)), true);
+        RequestOrigin delayed = openOverridingConnection();
+        assertAccepted(openConnection(), new ControllerRequest.AlterAcls(List.of(), false));
+
+        assertRefused(delayed, grant);
+        assertAccepted(openConnection(), grant);
+    }
+
+    @Test
+    void eachNewControllerExecutesOnlyChangesThatPrecedeTheirDeadline() {
+        UUID topicId = cluster.createTopic("events", 1);
+        for (int index = 0; index < 3; index++) {
+            RequestOrigin origin = openConnection(false, getBrokerTimeMs() + 9_000);
+            int controllerId = cluster.getActiveId();
+            cluster.simulation.getNode(controllerId).losePower();
+            assertAccepted(origin, createRetentionChange(topicId, 1_000 + index));
+            cluster.startController(controllerId);
+            cluster.runForMs(2_000);
+            assertDelayedChangeExpires(topicId);
+        }
     }
 
     /** Cuts the active controller off from the others until one of them has replaced it. */
@@ -223,10 +281,41 @@ class ChangeOrderTest {
         cluster.simulation.getNetwork().unblockAllLinks();
     }
 
+    private void assertDelayedChangeExpires(UUID topicId) {
+        RequestOrigin origin = openConnection(false, getBrokerTimeMs() + 300);
+        cluster.simulation.scheduleMs(
+                400, cluster.simulation.getNetwork().suspendConnections(1, cluster.getActiveId()));
+
+        assertThat(sendChange(origin, createRetentionChange(topicId, 5)))
+                .isEqualTo(ControllerReply.Failure.reportExpiry());
+        assertThat(cluster.getImage().findTopic(topicId).config().getRetentionMs())
+                .isNotEqualTo(5);
+    }
+
+    private long getBrokerTimeMs() {
+        return cluster.getBroker(1).loop.getMonotonicMs();
+    }
+
     private RequestOrigin openConnection() {
+        return openConnection(false, RequestOrigin.NO_DEADLINE);
+    }
+
+    private RequestOrigin openOverridingConnection() {
+        return openConnection(true, RequestOrigin.NO_DEADLINE);
+    }
+
+    private RequestOrigin openConnection(boolean overridesSameClient, long deadlineMs) {
         cluster.runForMs(100);
-        return new RequestOrigin(
-                nextConnectionId++, cluster.getBroker(1).client.getImageIndexForNewConnection(), false, 1, false, 0);
+        long imageIndex = cluster.getBroker(1).client.getImageIndexForNewConnection();
+        return new RequestOrigin(nextConnectionId++, imageIndex, false, 1, overridesSameClient, 0, deadlineMs);
+    }
+
+    private void assertRefusedIf(boolean refused, RequestOrigin origin, ControllerRequest request) {
+        if (refused) {
+            assertRefused(origin, request);
+        } else {
+            assertAccepted(origin, request);
+        }
     }
 
     private static ControllerRequest createRetentionChange(UUID topicId, long retentionMs) {

@@ -66,7 +66,7 @@ public final class AlterConfigsHandler {
             Exchange exchange,
             IncrementalAlterConfigsRequestData request,
             Consumer<IncrementalAlterConfigsResponseData> callback) {
-        context.confirmRequestAndRefreshImage(exchange, imageCurrent -> {
+        context.refreshImageIfAwaited(exchange, imageCurrent -> {
             IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
             CompletionBarrier barrier = new CompletionBarrier(() -> callback.accept(response));
             ChangeForwarder forwarder = new ChangeForwarder(exchange, 0);

@@ -15,7 +15,6 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,89 +48,66 @@ public final class DeleteRecordsHandler {
     }
 
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
+        ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
         // Only afterwards is the connection examined, so a shard that answers late cannot extend the deletion.
-        ShardCall.<Map<PartitionLeader, Long>>queryShards(
-                exchange.getSession(),
-                (shard, callback) ->
-                        callback.accept(new DeleteRecordsHandler(shard.context()).collectHighWatermarks(request)),
-                shardOffsets -> {
-                    Map<PartitionLeader, Long> arrivalOffsets = new HashMap<>();
-                    shardOffsets.forEach(arrivalOffsets::putAll);
-                    executeIfAwaited(exchange, request, arrivalOffsets);
-                });
+        new DeletionBounds(exchange.getSession(), request, forwarder)
+                .selectOffsets(
+                        arrivalOffsets -> context.refreshImageIfAwaited(
+                                exchange,
+                                imageCurrent ->
+                                        executeRequest(exchange, request, imageCurrent, forwarder, arrivalOffsets)),
+                        () -> refuseRequest(exchange, request, forwarder));
     }
 
-    private void executeIfAwaited(
-            Exchange exchange, DeleteRecordsRequestData request, Map<PartitionLeader, Long> arrivalOffsets) {
-        Consumer<Boolean> executeRequest = imageCurrent -> {
-            DeleteRecordsResponseData response = new DeleteRecordsResponseData();
-            ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
-            CompletionBarrier barrier = new CompletionBarrier(() -> {
-                exchange.sendResponse(response);
-                forwarder.finishRequest();
-            });
-            DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
-                    request.topics().stream()
-                            .flatMap(topic -> topic.partitions().stream()
-                                    .map(partition -> new TopicPartition(topic.name(), partition.partitionIndex())))
-                            .toList(),
-                    partition -> partition);
-            for (DeleteRecordsTopic requested : request.topics()) {
-                DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(requested.name());
-                response.topics().add(topicResult);
-                Topic topic = context.getImage().findTopic(requested.name());
-                for (DeleteRecordsPartition partition : requested.partitions()) {
-                    DeleteRecordsPartitionResult result = new DeleteRecordsPartitionResult()
-                            .setPartitionIndex(partition.partitionIndex())
-                            .setLowWatermark(-1);
-                    topicResult.partitions().add(result);
-                    if (entries.isDuplicate(new TopicPartition(requested.name(), partition.partitionIndex()))) {
-                        result.setErrorCode(DuplicateEntries.ERROR.getCode());
-                        continue;
-                    }
-                    barrier.addPart();
-                    ShardCall call = ShardCall.selectOwner(exchange.getSession(), topic, partition.partitionIndex());
-                    ChangeSender sender = (change, callback) -> call.continueOnOrigin(() ->
-                            forwarder.sendChange(change, reply -> call.continueOnOwner(() -> callback.accept(reply))));
-                    call.start(() -> new DeleteRecordsHandler(call.owner())
-                            .startDeletion(
-                                    topic,
-                                    imageCurrent,
-                                    partition,
-                                    arrivalOffsets,
-                                    sender,
-                                    result,
-                                    call.replyTo(error -> {
-                                        result.setErrorCode(error.code());
-                                        barrier.completePart();
-                                    })));
-                }
-            }
-            barrier.completePart();
-        };
-        if (request.topics().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .anyMatch(partition -> partition.offset() == DeleteRecordsRequest.HIGH_WATERMARK)) {
-            context.confirmRequestAndRefreshImage(exchange, executeRequest);
-        } else {
-            context.refreshImageIfAwaited(exchange, executeRequest);
-        }
+    private static void refuseRequest(Exchange exchange, DeleteRecordsRequestData request, ChangeForwarder forwarder) {
+        Errors error = forwarder.refuseLateRequest(
+                "refused DeleteRecords up to the high watermark, because it may be older than the last record; the client can repeat it");
+        exchange.sendResponse(new DeleteRecordsRequest.Builder(request)
+                .build(exchange.getVersion())
+                .getErrorResponse(error.exception())
+                .data());
     }
 
-    /** The client can give up while the broker waits for the controller, so no record that commits meanwhile is deleted. */
-    private Map<PartitionLeader, Long> collectHighWatermarks(DeleteRecordsRequestData request) {
-        Map<PartitionLeader, Long> offsets = new HashMap<>();
+    private void executeRequest(
+            Exchange exchange,
+            DeleteRecordsRequestData request,
+            boolean imageCurrent,
+            ChangeForwarder forwarder,
+            Map<PartitionLeader, Long> arrivalOffsets) {
+        DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+        CompletionBarrier barrier = new CompletionBarrier(() -> exchange.sendResponse(response));
+        DuplicateEntries<TopicPartition> entries = new DuplicateEntries<>(
+                request.topics().stream()
+                        .flatMap(topic -> topic.partitions().stream()
+                                .map(partition -> new TopicPartition(topic.name(), partition.partitionIndex())))
+                        .toList(),
+                partition -> partition);
         for (DeleteRecordsTopic requested : request.topics()) {
+            DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(requested.name());
+            response.topics().add(topicResult);
             Topic topic = context.getImage().findTopic(requested.name());
             for (DeleteRecordsPartition partition : requested.partitions()) {
-                PartitionLeader leader =
-                        context.leaders().findServingLeader(topic, partition.partitionIndex(), LeaderResolver.NO_EPOCH);
-                if (leader != null && leader.isEpochCommitted()) {
-                    offsets.put(leader, leader.getLog().getHighWatermark());
+                DeleteRecordsPartitionResult result = new DeleteRecordsPartitionResult()
+                        .setPartitionIndex(partition.partitionIndex())
+                        .setLowWatermark(-1);
+                topicResult.partitions().add(result);
+                if (entries.isDuplicate(new TopicPartition(requested.name(), partition.partitionIndex()))) {
+                    result.setErrorCode(DuplicateEntries.ERROR.getCode());
+                    continue;
                 }
+                barrier.addPart();
+                ShardCall call = ShardCall.selectOwner(exchange.getSession(), topic, partition.partitionIndex());
+                ChangeSender sender = (change, callback) -> call.continueOnOrigin(() ->
+                        forwarder.sendChange(change, reply -> call.continueOnOwner(() -> callback.accept(reply))));
+                call.start(() -> new DeleteRecordsHandler(call.owner())
+                        .startDeletion(
+                                topic, imageCurrent, partition, arrivalOffsets, sender, result, call.replyTo(error -> {
+                                    result.setErrorCode(error.code());
+                                    barrier.completePart();
+                                })));
             }
         }
-        return offsets;
+        barrier.completePart();
     }
 
     private void startDeletion(
@@ -185,6 +161,13 @@ public final class DeleteRecordsHandler {
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
         if (!leader.isServing() || !(leader.isEpochCommitted() || isKnownCommitted(leader, requestedOffset))) {
+            callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+            return;
+        }
+        if (requestedOffset == DeleteRecordsRequest.HIGH_WATERMARK
+                && !arrivalOffsets.containsKey(leader)
+                && DeletionBounds.hasCommittedRecords(leader)) {
+            // The leadership is newer than the request, and so can any record be.
             callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
             return;
         }

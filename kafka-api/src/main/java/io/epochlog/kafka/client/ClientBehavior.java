@@ -35,8 +35,12 @@ public enum ClientBehavior {
     TOLERATES_OMITTED_BROKERS,
     /** Sends administrative changes over any of its connections, so that its own changes conflict, and repeats none. */
     SPREADS_CHANGES_OVER_CONNECTIONS,
-    /** Sends DeleteTopics version 3 to a random broker, ignores a refusal, and disconnects after a timeout. */
-    IGNORES_REFUSED_DELETION,
+    /** Reports no error in some administrative responses, or repeats a change only after a disconnect. */
+    OVERLOOKS_REFUSED_CHANGES,
+    /** Sends an administrative change only when the connection has no other request in flight. */
+    NEVER_PIPELINES_CHANGES,
+    /** Repeats IncrementalAlterConfigs after NOT_CONTROLLER. */
+    REPEATS_REFUSED_SETTINGS,
     /** Sends one administrative request at a time. After a disconnect it discards the response, and does not reconnect. */
     SENDS_CHANGES_SYNCHRONOUSLY,
     /**

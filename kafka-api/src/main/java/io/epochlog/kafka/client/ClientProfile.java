@@ -8,7 +8,6 @@ import static io.epochlog.kafka.client.ClientBehavior.DISCONNECTS_AFTER_TIMEOUT;
 import static io.epochlog.kafka.client.ClientBehavior.FOLLOWS_COORDINATOR;
 import static io.epochlog.kafka.client.ClientBehavior.HANGS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.IGNORES_LISTING_ERRORS;
-import static io.epochlog.kafka.client.ClientBehavior.IGNORES_REFUSED_DELETION;
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0;
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
@@ -17,10 +16,13 @@ import static io.epochlog.kafka.client.ClientBehavior.MAY_KEEP_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_ABANDONS_OFFSET_COMMIT;
+import static io.epochlog.kafka.client.ClientBehavior.NEVER_PIPELINES_CHANGES;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PROBES_VERSIONS;
+import static io.epochlog.kafka.client.ClientBehavior.OVERLOOKS_REFUSED_CHANGES;
 import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
+import static io.epochlog.kafka.client.ClientBehavior.REPEATS_REFUSED_SETTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
 import static io.epochlog.kafka.client.ClientBehavior.RETURNS_TO_LEADER;
@@ -71,11 +73,16 @@ public final class ClientProfile {
                     DISCONNECTS_AFTER_TIMEOUT,
                     SPLITS_OVERSIZED_BATCHES,
                     REPEATS_AFTER_DISCONNECT,
+                    NEVER_PIPELINES_CHANGES,
                     RETURNS_TO_LEADER,
                     ABANDONS_BOOTSTRAP_SERVERS,
                     SKIPS_LINGER_WITHOUT_BUFFERS,
                     MERGES_LISTINGS,
                     ACCEPTS_CLUSTER_LISTING),
+            new Rule(
+                    matchName("apache-kafka-java")
+                            .and(client -> client.software().version().matches("([4-9]|\\d\\d)\\..*")),
+                    REPEATS_REFUSED_SETTINGS),
             // Java sends no name before version 2.4.
             new Rule(
                     matchName("").and(matchClientId("producer-\\d+|.*-StreamThread-.*-producer")),
@@ -88,7 +95,11 @@ public final class ClientProfile {
                     IGNORES_LISTING_ERRORS),
             // aiokafka sends no name, sarama only in some versions, and kafka-python 2 only on its first connection.
             new Rule(matchName("|sarama|kafka-python"), SPREADS_CHANGES_OVER_CONNECTIONS),
-            new Rule(matchName("").and(matchClientId("sarama|kafka-python.*").negate()), IGNORES_REFUSED_DELETION),
+            new Rule(
+                    matchName("sarama|kgo")
+                            .or(matchName("")
+                                    .and(matchClientId("sarama|aiokafka-.*").or(Client::resemblesAiokafka))),
+                    OVERLOOKS_REFUSED_CHANGES),
             new Rule(matchName("|kafka-python").and(matchClientId("sarama").negate()), NEVER_ABANDONS_OFFSET_COMMIT),
             // KafkaJS.
             new Rule(
@@ -127,8 +138,9 @@ public final class ClientProfile {
     /** The fields of ApiVersions. */
     public record Software(String name, String version) {}
 
-    /** {@code resemblesKafkaPython} is the result of {@link #resemblesKafkaPython}. */
-    private record Client(Software software, String clientId, boolean resemblesKafkaPython) {}
+    /** The last two components follow from the connection's first request. */
+    private record Client(
+            Software software, String clientId, boolean resemblesKafkaPython, boolean resemblesAiokafka) {}
 
     private record Rule(Predicate<Client> condition, List<ClientBehavior> behaviors) {
         Rule(Predicate<Client> condition, ClientBehavior... behaviors) {
@@ -142,7 +154,7 @@ public final class ClientProfile {
     }
 
     public static ClientProfile resolveProfile(Software software, @Nullable String clientId) {
-        return resolveProfile(new Client(software, String.valueOf(clientId), false));
+        return resolveProfile(new Client(software, String.valueOf(clientId), false, false));
     }
 
     private static ClientProfile resolveProfile(Client client) {
@@ -153,18 +165,15 @@ public final class ClientProfile {
         return new ClientProfile(client.software(), behaviors);
     }
 
-    /** Takes the header of a connection's first request. */
+    /**
+     * Takes the header of a connection's first request. Of the libraries without a name, only kafka-python 2 and aiokafka count the
+     * requests of each connection from 1, and only aiokafka begins each with ApiVersions.
+     */
     public ClientProfile withFirstRequest(short apiKey, int correlationId, @Nullable String clientId) {
-        return resolveProfile(
-                new Client(software, String.valueOf(clientId), resemblesKafkaPython(apiKey, correlationId)));
-    }
-
-    /** Of the libraries that can omit ApiVersions, only kafka-python 2 counts the requests of each connection from 1. */
-    private boolean resemblesKafkaPython(short apiKey, int correlationId) {
-        return software.name().isEmpty()
-                && correlationId == 1
-                && ApiKeys.hasId(apiKey)
-                && apiKey != ApiKeys.API_VERSIONS.id;
+        boolean isPython = software.name().isEmpty() && correlationId == 1 && ApiKeys.hasId(apiKey);
+        boolean requestsVersions = apiKey == ApiKeys.API_VERSIONS.id;
+        return resolveProfile(new Client(
+                software, String.valueOf(clientId), isPython && !requestsVersions, isPython && requestsVersions));
     }
 
     /** Takes the fields of an ApiVersions request, which are empty below version 3. */

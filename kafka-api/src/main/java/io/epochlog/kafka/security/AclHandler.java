@@ -135,6 +135,9 @@ public final class AclHandler {
                     .map(DeleteAclsResponse::aclBinding)
                     .map(AclHandler::convertBinding)
                     .toList();
+            if (acls.isEmpty()) {
+                recordEmptyRemoval(exchange, response, barrier);
+            }
             alterAcls(
                     exchange,
                     acls,
@@ -144,6 +147,22 @@ public final class AclHandler {
                             matches.get(index).setErrorCode(error.getCode()).setErrorMessage(error.message()));
             barrier.completePart();
         });
+    }
+
+    /** The controller must learn of a removal that matches nothing, since the creation of a match can still be in transit. */
+    private static void recordEmptyRemoval(
+            Exchange exchange, DeleteAclsResponseData response, CompletionBarrier barrier) {
+        List<DeleteAclsFilterResult> validResults = response.filterResults().stream()
+                .filter(result -> result.errorCode() == Errors.NONE.code())
+                .toList();
+        if (!validResults.isEmpty()) {
+            new ChangeForwarder(exchange, 0)
+                    .forwardChange(
+                            new ControllerRequest.AlterAcls(List.of(), false),
+                            barrier,
+                            error -> validResults.forEach(result ->
+                                    result.setErrorCode(error.getCode()).setErrorMessage(error.message())));
+        }
     }
 
     /** {@code errorHandler} gets the index of each ACL that was not confirmed. */

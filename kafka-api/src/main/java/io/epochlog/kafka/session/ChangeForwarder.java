@@ -11,23 +11,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Sends the changes of one administrative request to the controller, unless its client has disconnected. The controller
- * refuses a change that may be older than one that it would undo (see {@link RequestOrigin}). The connection is then closed:
- * a client that still waits can repeat the request on a new one, and one that gave up does not. Confined to the state thread.
+ * Sends the changes of one administrative request to the controller, unless its client has disconnected or its deadline has passed.
+ * The controller refuses a change that may be older than one that it would undo (see {@link RequestOrigin}), and
+ * {@link LateRequestAnswer} then lets a client that still waits repeat it. Confined to the state thread.
  */
 public final class ChangeForwarder {
     static final long DISCONNECT_WAIT_MS = 2_000;
-    private static final short AIOKAFKA_DELETE_TOPICS_VERSION = 3;
+
+    /** Below the usual {@code request.timeout.ms} of 30 s, which requests do not state. */
+    private static final long MAX_EXECUTION_DELAY_MS = 25_000;
 
     private final Exchange exchange;
     private final Session session;
     private final BrokerContext context;
-    private long deadlineMs;
+    private final ChangeOrigin origin;
     private final List<Change> unsentChanges = new ArrayList<>();
+    private long executionDeadlineMs;
+    private long replyDeadlineMs;
     private long checkedImageIndex;
-    private boolean conflicting;
+    private boolean refused;
     private boolean overridesSameClient;
     private boolean disconnectWaitDue;
 
@@ -36,7 +42,47 @@ public final class ChangeForwarder {
         this.exchange = exchange;
         session = exchange.getSession();
         context = session.getContext();
-        deadlineMs = context.getLoop().getMonotonicMs() + context.selectControllerTimeoutMs(clientTimeoutMs);
+        origin = session.getChangeOrigin();
+        long timeoutMs = context.selectControllerTimeoutMs(clientTimeoutMs);
+        executionDeadlineMs =
+                Math.min(exchange.getStartMs() + timeoutMs, exchange.getArrivalMs() + MAX_EXECUTION_DELAY_MS);
+        replyDeadlineMs = context.getLoop().getMonotonicMs() + timeoutMs;
+        raiseBounds();
+    }
+
+    /** Producers and consumers create topics through Metadata, and pipeline their other requests. */
+    private void raiseBounds() {
+        boolean fromAdminClient = !exchange.hasApiKey(ApiKeys.METADATA);
+        if (fromAdminClient && session.getProfile().hasBehavior(ClientBehavior.NEVER_PIPELINES_CHANGES)) {
+            origin.raiseBounds(session.getLastAnswerImageIndex(), session.getLastAnsweredRequestNanos());
+        } else if (session.getProfile().hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)) {
+            exchange.addResponseEditor(_ -> origin.raiseBounds(
+                    context.getImage().getIndex(),
+                    fromAdminClient ? context.getLoop().getMonotonicNanos() : Long.MIN_VALUE));
+        }
+    }
+
+    /** Returns a time before which the client cannot have sent the request. */
+    public long getEarliestSendNanos() {
+        return origin.getEarliestSendNanos();
+    }
+
+    /** Returns a hash of the client's address and {@code client.id}. */
+    public int computeClientHash() {
+        return Objects.hash(session.getClientAddress().getHostAddress(), session.getClientId());
+    }
+
+    /** Call before the response, which must have the returned error. {@code reason} is for the log. */
+    public Errors refuseLateRequest(String reason) {
+        LateRequestAnswer answer = LateRequestAnswer.selectAnswerToChange(exchange.getApiKey(), session.getProfile());
+        if (!refused) {
+            refused = true;
+            context.refusals().recordRefusal(RefusalLog.Kind.LATE, () -> exchange.describeClient() + ": " + reason);
+            if (answer.closesConnection()) {
+                exchange.closeConnectionAfterCompletion(answer.sendsResponse());
+            }
+        }
+        return answer.error();
     }
 
     /** Like {@link #sendChange}, as a part of {@code barrier}, for a reply that is a success or an error. */
@@ -65,8 +111,9 @@ public final class ChangeForwarder {
     }
 
     /**
-     * kafka-python, aiokafka and sarama send these changes over any of their connections, so their own changes conflict, and they
-     * repeat none. Such a request is executed if the connection stays open. Java repeats it, and librdkafka uses one connection.
+     * kafka-python, aiokafka and sarama send changes over any of their connections, so their own changes conflict, and they repeat
+     * none. A request that neither deletes records nor grants access is executed if the connection stays open. The controller
+     * excludes the settings that delete records.
      */
     private boolean canAwaitDisconnect(List<Change> changes) {
         return session.getProfile().hasBehavior(ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS)
@@ -74,33 +121,26 @@ public final class ChangeForwarder {
                 && changes.stream()
                         .map(Change::request)
                         .allMatch(request -> request instanceof ControllerRequest.AlterTopicSettings
-                                || request instanceof ControllerRequest.AlterAcls
                                 || request instanceof ControllerRequest.CreateTopic
-                                || (request instanceof ControllerRequest.DeleteTopic && mayBeAiokafkaDeletion())
-                                || request instanceof ControllerRequest.AddPartitions);
+                                || (request instanceof ControllerRequest.AlterAcls alter
+                                        && alter.onlyRemovesPermissions()));
     }
 
     /**
-     * A delayed deletion would remove a recreated topic. Only aiokafka needs that risk: it sends DeleteTopics to a random broker,
-     * ignores a refusal, and disconnects after a timeout. Other clients send it to the broker that Metadata names.
+     * All changes are checked first, because a repeated request would fail for those that were executed. The check also waits for a
+     * commit, so that no change enters a log that has stalled.
      */
-    private boolean mayBeAiokafkaDeletion() {
-        return session.getProfile().hasBehavior(ClientBehavior.IGNORES_REFUSED_DELETION)
-                && exchange.getVersion() == AIOKAFKA_DELETE_TOPICS_VERSION;
-    }
-
-    /** Several changes are all checked first, because a repeated request would fail for those that were executed. */
     private void checkChanges(List<Change> changes) {
         long imageIndex = context.getImage().getIndex();
-        boolean needsCheck = changes.size() > 1 || disconnectWaitDue || canAwaitDisconnect(changes);
         List<ControllerReply> failures = new ArrayList<>();
         CompletionBarrier checks = new CompletionBarrier(() -> {
             if (failures.isEmpty() && disconnectWaitDue) {
                 disconnectWaitDue = false;
-                deadlineMs += DISCONNECT_WAIT_MS;
+                executionDeadlineMs += DISCONNECT_WAIT_MS;
+                replyDeadlineMs += DISCONNECT_WAIT_MS;
                 context.getLoop().scheduleMs(DISCONNECT_WAIT_MS, () -> checkChanges(changes));
             } else if (failures.isEmpty()) {
-                checkedImageIndex = needsCheck ? imageIndex : 0;
+                checkedImageIndex = imageIndex;
                 changes.forEach(change -> sendRequest(change.request(), false, reply -> completeChange(change, reply)));
             } else if (isConflict(failures.getFirst()) && canAwaitDisconnect(changes)) {
                 overridesSameClient = true;
@@ -110,16 +150,14 @@ public final class ChangeForwarder {
                 changes.forEach(change -> completeChange(change, failures.getFirst()));
             }
         });
-        if (needsCheck) {
-            for (Change change : changes) {
-                checks.addPart();
-                sendRequest(change.request(), true, reply -> {
-                    if (reply instanceof ControllerReply.Failure) {
-                        failures.add(reply);
-                    }
-                    checks.completePart();
-                });
-            }
+        for (Change change : changes) {
+            checks.addPart();
+            sendRequest(change.request(), true, reply -> {
+                if (reply instanceof ControllerReply.Failure) {
+                    failures.add(reply);
+                }
+                checks.completePart();
+            });
         }
         checks.completePart();
     }
@@ -129,14 +167,15 @@ public final class ChangeForwarder {
                 .sendClientChange(
                         request,
                         new RequestOrigin(
-                                session.getChangeOrigin().getConnectionId(),
-                                session.getChangeOrigin().getImageIndex(),
+                                origin.getConnectionId(),
+                                origin.getImageIndex(),
                                 checkOnly,
-                                Objects.hash(session.getClientAddress().getHostAddress(), session.getClientId()),
+                                computeClientHash(),
                                 overridesSameClient,
-                                checkedImageIndex),
+                                checkedImageIndex,
+                                executionDeadlineMs),
                         session::isClosed,
-                        Math.max(1, deadlineMs - context.getLoop().getMonotonicMs()),
+                        Math.max(1, replyDeadlineMs - context.getLoop().getMonotonicMs()),
                         callback);
     }
 
@@ -146,26 +185,13 @@ public final class ChangeForwarder {
     }
 
     private void completeChange(Change change, ControllerReply reply) {
-        conflicting |= isConflict(reply);
-        if (conflicting && session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)) {
-            session.closeConnection();
+        if (isConflict(reply)) {
+            refuseLateRequest(((ControllerReply.Failure) reply).message());
         }
         try {
             change.callback().accept(reply);
         } catch (RuntimeException e) {
             context.failConnection(session, e);
-        }
-        if (exchange.isCompleted()) {
-            finishRequest();
-        }
-    }
-
-    /** Call after a response that was not sent inside a change's callback. Repeating it has no effect. */
-    public void finishRequest() {
-        if (session.getProfile().hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)) {
-            session.getChangeOrigin().renewImageIndex();
-        } else if (conflicting) {
-            session.closeConnection();
         }
     }
 

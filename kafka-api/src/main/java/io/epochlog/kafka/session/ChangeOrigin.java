@@ -73,8 +73,9 @@ final class ChangeOrigin {
         return imageIndex;
     }
 
-    /** For a client that sends its next request only after it has received the response to the current one. */
-    void renewImageIndex() {
-        imageIndex = session.getContext().getImage().getIndex();
+    /** Call once it is known that the client sends no further request before this image and this time. */
+    void raiseBounds(long newImageIndex, long newEarliestSendNanos) {
+        imageIndex = Math.max(imageIndex, newImageIndex);
+        earliestSendNanos = Math.max(earliestSendNanos, newEarliestSendNanos);
     }
 }

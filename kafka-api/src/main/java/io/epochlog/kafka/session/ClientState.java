@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * object, because a second one would cost each request a cache miss. Confined to the state thread.
  */
 public abstract class ClientState implements ClientSession {
-    /** Below this delay, no client has given up on its request. */
-    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
-
     final BrokerContext context;
     final SessionRegistry registry;
     final ClientConnection connection;
@@ -39,8 +36,8 @@ public abstract class ClientState implements ClientSession {
     private ClientProfile profile = ClientProfile.UNKNOWN;
     /** When the last answered request started, or when the connection was accepted. */
     private long lastAnsweredRequestMs;
-    /** The start of the last answered request that followed an idle period. */
-    private long lastIdleEndMs = Long.MIN_VALUE / 2;
+    /** The index of the image when the last response was sent, or 0. */
+    private long lastAnswerImageIndex;
     /** Since the last {@link #takeUsage}. */
     private long requestCount;
 
@@ -76,7 +73,7 @@ public abstract class ClientState implements ClientSession {
         connectionId = previous.connectionId;
         profile = previous.profile;
         lastAnsweredRequestMs = previous.lastAnsweredRequestMs;
-        lastIdleEndMs = previous.lastIdleEndMs;
+        lastAnswerImageIndex = previous.lastAnswerImageIndex;
     }
 
     /** Takes each Produce request. See {@link ProducerPacer#isPremature}. */
@@ -127,6 +124,10 @@ public abstract class ClientState implements ClientSession {
     /** Returns a time before the start of the last answered request, or before the connection was established. */
     long getLastAnsweredRequestNanos() {
         return TimeUnit.MILLISECONDS.toNanos(lastAnsweredRequestMs);
+    }
+
+    long getLastAnswerImageIndex() {
+        return lastAnswerImageIndex;
     }
 
     public Authentication getAuthentication() {
@@ -201,15 +202,6 @@ public abstract class ClientState implements ClientSession {
         return usage;
     }
 
-    /** Returns whether {@code exchange} ended an idle period, or may have been delayed together with the request that did. */
-    boolean mayHaveTimedOut(Exchange exchange) {
-        return followsIdlePeriod(exchange) || exchange.getStartMs() - lastIdleEndMs < MIN_CLIENT_TIMEOUT_MS;
-    }
-
-    private boolean followsIdlePeriod(Exchange exchange) {
-        return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
-    }
-
     void recordFirstRequest(Exchange exchange) {
         clientId = exchange.getClientId();
         profile = profile.withFirstRequest(exchange.getApiKey(), exchange.getCorrelationId(), clientId);
@@ -217,9 +209,7 @@ public abstract class ClientState implements ClientSession {
 
     /** Call for each request, in the order of the responses. */
     void recordAnswer(Exchange exchange) {
-        if (followsIdlePeriod(exchange)) {
-            lastIdleEndMs = exchange.getStartMs();
-        }
+        lastAnswerImageIndex = context.getImage().getIndex();
         lastAnsweredRequestMs = exchange.getStartMs();
         requestCount++;
         requestBytes += exchange.getFrameBytes();

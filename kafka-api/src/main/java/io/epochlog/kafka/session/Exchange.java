@@ -46,6 +46,7 @@ public final class Exchange implements Runnable, Prefetchable {
     private @Nullable Exchange next;
 
     private MemoryAccount.@Nullable Reservation reservation;
+    private long arrivalNanos;
     private long startNanos;
     private boolean completed;
     private boolean delayable;
@@ -146,6 +147,11 @@ public final class Exchange implements Runnable, Prefetchable {
 
     public long getStartMs() {
         return TimeUnit.NANOSECONDS.toMillis(startNanos);
+    }
+
+    /** A request starts only after the connection's earlier ones. Not for a pooled exchange. */
+    long getArrivalMs() {
+        return TimeUnit.NANOSECONDS.toMillis(arrivalNanos);
     }
 
     boolean isPooled() {
@@ -273,6 +279,10 @@ public final class Exchange implements Runnable, Prefetchable {
         } catch (RuntimeException e) {
             session.getContext().failConnection(session, e);
         }
+    }
+
+    void recordArrival() {
+        arrivalNanos = session.getContext().getLoop().getEventNanos();
     }
 
     void recordStart() {

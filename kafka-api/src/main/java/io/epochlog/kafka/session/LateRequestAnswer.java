@@ -36,6 +36,16 @@ record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConn
         return new LateRequestAnswer(error == null ? DEFAULT_ERROR : error, error != null, true);
     }
 
+    /** Like {@link #selectAnswer}, for a request that goes to the controller. {@code apiKey} can be the operator protocol's. */
+    static LateRequestAnswer selectAnswerToChange(short apiKey, ClientProfile profile) {
+        boolean keepsConnection = profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)
+                || (apiKey == ApiKeys.INCREMENTAL_ALTER_CONFIGS.id
+                        && profile.hasBehavior(ClientBehavior.REPEATS_REFUSED_SETTINGS));
+        boolean needsDisconnect = profile.hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)
+                || profile.hasBehavior(ClientBehavior.OVERLOOKS_REFUSED_CHANGES);
+        return new LateRequestAnswer(Errors.NOT_CONTROLLER, keepsConnection || !needsDisconnect, !keepsConnection);
+    }
+
     /** Returns whether the client sends such a request only after the response to the connection's previous one. */
     static boolean isSynchronous(ApiKeys apiKey, ClientProfile profile) {
         return isAdministrative(apiKey) && profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY);

@@ -345,6 +345,7 @@ public final class Session extends ClientState {
     }
 
     void addExchange(Exchange exchange) {
+        exchange.recordArrival();
         boolean firstRequest = !requestReceived && !closed;
         requestReceived = true;
         if (firstRequest && registry.getProbeFilter().isProbe(exchange)) {

@@ -18,7 +18,13 @@ public sealed interface ControllerReply {
 
     /** {@code message} names the cause, for the user. */
     @WireTag(2)
-    record Failure(ControllerError error, String message) implements ControllerReply {}
+    record Failure(ControllerError error, String message) implements ControllerReply {
+        /** See {@link RequestOrigin#deadlineMs}. */
+        public static Failure reportExpiry() {
+            return new Failure(
+                    ControllerError.TIMED_OUT, "the request's deadline passed before a controller confirmed it");
+        }
+    }
 
     @WireTag(3)
     record TopicCreated(UUID topicId, int partitionCount, int replicationFactor) implements ControllerReply {}

@@ -68,7 +68,12 @@ public sealed interface ControllerRequest {
 
     /** Adds the ACLs if {@code present}, and removes them otherwise. */
     @WireTag(30)
-    record AlterAcls(List<Acl> acls, boolean present) implements ControllerRequest {}
+    record AlterAcls(List<Acl> acls, boolean present) implements ControllerRequest {
+        /** The removal of a denial grants access. */
+        public boolean onlyRemovesPermissions() {
+            return !present && acls.stream().allMatch(Acl::allowed);
+        }
+    }
 
     /** Sets and removes a user's verifiers, by SASL mechanism name. Other mechanisms keep theirs. */
     @WireTag(31)

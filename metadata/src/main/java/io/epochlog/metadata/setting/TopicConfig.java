@@ -28,6 +28,13 @@ public record TopicConfig(
 
     public static final TopicConfig DEFAULTS = new TopicConfig(Map.of());
 
+    private static final List<TopicSetting> COMPACTION_BOUNDS = List.of(
+            TopicSetting.DELETE_RETENTION_MS,
+            TopicSetting.MIN_COMPACTION_LAG_MS,
+            TopicSetting.MAX_COMPACTION_LAG_MS,
+            TopicSetting.SEGMENT_MS,
+            TopicSetting.SEGMENT_BYTES);
+
     public TopicConfig {
         overrides = Collections.unmodifiableSortedMap(new TreeMap<>(overrides));
     }
@@ -96,6 +103,17 @@ public record TopicConfig(
         return Long.compareUnsigned(getRetentionMs(), previous.getRetentionMs()) < 0
                 || Long.compareUnsigned(getRetentionBytes(), previous.getRetentionBytes()) < 0
                 || (isCompacted() && !previous.isCompacted());
+    }
+
+    /** Returns whether these settings have another cleanup policy than {@code previous}, or a lower bound of what is kept. */
+    public boolean mayDeleteMoreThan(TopicConfig previous) {
+        Stream<TopicSetting> bounds = Stream.concat(
+                Stream.of(TopicSetting.RETENTION_MS, TopicSetting.RETENTION_BYTES, TopicSetting.UNDELETE_RETENTION_MS),
+                isCompacted() ? COMPACTION_BOUNDS.stream() : Stream.empty());
+        return !getValue(TopicSetting.CLEANUP_POLICY).equals(previous.getValue(TopicSetting.CLEANUP_POLICY))
+                || bounds.anyMatch(bound ->
+                        Long.compareUnsigned(Long.parseLong(getValue(bound)), Long.parseLong(previous.getValue(bound)))
+                                < 0);
     }
 
     /** Returns whether retention can be the cause of a leader's log start. */

@@ -31,6 +31,9 @@ public interface PartitionLeader extends ReadableReplica {
         return getLog().getLogEndOffset() == 0 ? RequestOrder.NO_PREDECESSOR : nowNanos;
     }
 
+    /** Returns a lower bound of the age of the last batch. */
+    long getIdleMs();
+
     /** Returns whether the leadership is over for good. */
     boolean hasEnded();
 

@@ -444,8 +444,8 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
         }
     }
 
-    /** Returns a lower bound of the age of the last batch. */
-    long getIdleMs() {
+    @Override
+    public long getIdleMs() {
         return context.clock().getActiveMs() - lastAppendMs;
     }
 

@@ -186,6 +186,20 @@ public final class SimulatedClient {
         }
     }
 
+    /**
+     * Sends {@code request} through a proxy that holds it for {@code delayMs}, and the client's disconnect for {@code delayMs} longer. Does
+     * nothing without a connection.
+     */
+    public void sendHeldRequest(int brokerId, ApiMessage request, int version, long delayMs) {
+        if (hasOpenConnection(brokerId)) {
+            BrokerConnection connection = Objects.requireNonNull(connections.get(brokerId));
+            connection.delayArrivals(TimeUnit.MILLISECONDS.toNanos(delayMs));
+            connection.sendRequest(request, (short) version, _ -> {});
+            connection.delayArrivals(TimeUnit.MILLISECONDS.toNanos(2 * delayMs));
+            connection.abort();
+        }
+    }
+
     private boolean hasOpenConnection(int brokerId) {
         return connections.containsKey(brokerId) && !connections.get(brokerId).isClosed();
     }

@@ -401,6 +401,15 @@ public final class SimulatedCluster {
         }
     }
 
+    /** Sends {@code request} through the first broker, runs the simulation until the reply, and returns whether it has succeeded. */
+    public boolean tryExecuteRequest(ControllerRequest request, long timeoutMs) {
+        List<ControllerReply> replies = new ArrayList<>();
+        sendRequest(getBrokerIds().getFirst(), request, replies::add);
+        simulation.tryRunUntil(() -> !replies.isEmpty(), timeoutMs);
+        getTimeline().recordEvent(null, request + ": " + replies);
+        return !replies.isEmpty() && !(replies.getFirst() instanceof ControllerReply.Failure);
+    }
+
     /** Creates a topic on a healthy cluster, and waits until it is healthy again. */
     public Topic createTopic(String name, int partitionCount, Map<String, String> topicSettings) {
         UUID topicId = new UUID(

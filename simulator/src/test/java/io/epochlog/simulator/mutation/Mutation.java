@@ -235,6 +235,19 @@ enum Mutation {
     FETCH_PASSES_STABLE_OFFSET(
             "transaction",
             Patch.renameCall("kafka.fetch.FetchCursor#getEndOffset -> getStableOffset", "getHighWatermark")),
+    LATE_CHANGE_DELETES_NEWER_RECORDS(
+            "late DeleteRecords",
+            Patch.overrideResult("kafka.admin.DeletionBounds#selectShardOffsets -> hasNewerRecords", false)),
+    LATE_CHANGE_UNDOES_UNDELETION(
+            "late DeleteRecords",
+            Patch.replaceCall(
+                    "controller.admin.ChangeOrder#checkNotUndeleted -> checkUnchanged", (code, _) -> code.pop2())),
+    LATE_CHANGE_ALTERS_NEWER_TOPIC(
+            "late setting",
+            Patch.overrideResult("controller.admin.ChangeOrder#addTopicSettings -> isDestructive", false)),
+    LATE_CHANGE_ENTERS_STALLED_LOG(
+            "after its timeout",
+            Patch.replaceCall("controller.ActiveController#executeRequest -> requireCommit", (code, _) -> code.pop())),
     LATE_COMMIT_IS_ACCEPTED(
             "was acknowledged",
             Patch.overrideResult("groups.partition.CoordinatorOrder#checkOffsets -> mayBeLate", false)),
@@ -406,6 +419,9 @@ enum Mutation {
         boolean hasFewKinds = profile.kinds().size() <= 10;
         if (name().matches("S\\d+_.*") && !profile.withTiering()) {
             return false;
+        }
+        if (name().startsWith("LATE_CHANGE_")) {
+            return profile.withLateChanges();
         }
         if (name().startsWith("R17_UNDELETION_")) {
             return profile.withUndeletion();

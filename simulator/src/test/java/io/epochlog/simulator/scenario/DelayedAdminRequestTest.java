@@ -146,9 +146,11 @@ final class DelayedAdminRequestTest {
         assertThat(scenario.getImage().listVisibleTopics()).isEmpty();
     }
 
-    @Test
-    void kafkaPythonReplacesItsOwnSettingOverAnOlderConnection() {
-        assertThat(sendSettingOverOlderConnection(60_000)).isEqualTo(1_000);
+    @ParameterizedTest
+    @CsvSource({"1500, 1000", "60000, -1"})
+    void kafkaPythonRaisesItsOwnRetentionOverAnOlderConnectionThatStaysOpen(long disconnectDelayMs, long expectedMs) {
+        assertThat(sendSettingOverOlderConnection("1000", "-1", disconnectDelayMs))
+                .isEqualTo(expectedMs);
     }
 
     @Test
@@ -162,7 +164,9 @@ final class DelayedAdminRequestTest {
                 createRetentionChange("6000"));
 
         for (int index = 0; index < requests.size(); index++) {
-            connections.get(index % connections.size()).sendRequest(requests.get(index), 2);
+            // Only the third request lowers the retention, and needs a connection that follows the creation.
+            (index == 2 ? scenario.connectClient(C) : connections.get(index % connections.size()))
+                    .sendRequest(requests.get(index), 2);
             scenario.runForMs(3_000);
         }
 
@@ -173,31 +177,24 @@ final class DelayedAdminRequestTest {
 
     /** The first row is KafkaJS, which sends no software name. */
     @ParameterizedTest
-    @CsvSource({"billing, , 1", "sarama, , 3", "billing, sarama, 3", "kafka-python-2.3.0, , 3", "billing, kgo, 4"})
+    @CsvSource({
+        "billing, , 1",
+        "sarama, , 3",
+        "billing, sarama, 3",
+        "kafka-python-2.3.0, , 3",
+        "billing, kgo, 4",
+        "aiokafka-0.10.0, , 3",
+        "billing, , 3"
+    })
     void delayedDeletionKeepsTopicThatTheSameClientRecreated(String clientId, String softwareName, int version) {
         assertThat(deleteRecreatedTopicOverOlderConnection(clientId, softwareName, version, 1_000))
                 .isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"aiokafka-0.10.0", "billing"})
-    void aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection(String clientId) {
-        assertThat(deleteRecreatedTopicOverOlderConnection(clientId, null, 3, 1_000))
-                .isTrue();
     }
 
     /** A client whose connection is reset abandons the request before its timeout. */
     @Test
     void deletionWithinItsTimeoutKeepsTopicThatKafkaPythonRecreated() {
         assertThat(deleteRecreatedTopicOverOlderConnection("kafka-python-2.3.0", null, 3, 30_000))
-                .isFalse();
-    }
-
-    /** The brokers receive the same as in {@link #aiokafkaDeletesItsRecreatedTopicOverAnOlderConnection}. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void delayedDeletionKeepsTopicThatAiokafkaRecreated() {
-        assertThat(deleteRecreatedTopicOverOlderConnection("aiokafka-0.10.0", null, 3, 1_000))
                 .isFalse();
     }
 
@@ -229,15 +226,11 @@ final class DelayedAdminRequestTest {
                 .isEqualTo(-1);
     }
 
-    @Test
-    void kafkaPythonThatDisconnectsDoesNotReplaceItsLaterSetting() {
-        assertThat(sendSettingOverOlderConnection(1_500)).isEqualTo(-1);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void kafkaPythonWhoseDisconnectIsDelayedDoesNotReplaceItsLaterSetting() {
-        assertThat(sendSettingOverOlderConnection(3_000)).isEqualTo(-1);
+    @ParameterizedTest
+    @CsvSource({"1500", "60000"})
+    void kafkaPythonDoesNotLowerTheRetentionThatItSetLater(long disconnectDelayMs) {
+        assertThat(sendSettingOverOlderConnection("-1", "1000", disconnectDelayMs))
+                .isEqualTo(-1);
     }
 
     @Test
@@ -253,42 +246,74 @@ final class DelayedAdminRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"apache-kafka-java, 200, 0", "librdkafka, 200, 0", "librdkafka, 60000, 10"})
-    void purgeOnIdleConnectionNeedsAClientThatStillWaits(
-            String softwareName, long disconnectDelayMs, long expectedStartOffset) {
+    @CsvSource({"apache-kafka-java, false", "librdkafka, false", "librdkafka, true"})
+    void purgeNeedsConnectionThatFollowsTheLastRecord(String softwareName, boolean followsDelayedMetadata) {
         KafkaTestClient client = scenario.connectClient(A);
         client.sendSoftwareName(softwareName);
         scenario.runForMs(3_000);
         scenario.commitRecords(A, 10);
-        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
-        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
+        if (followsDelayedMetadata) {
+            client.findLeader();
+        }
 
         client.deleteRecords(-1);
         scenario.runForMs(1_000);
 
-        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(expectedStartOffset);
+        assertThat(client.isClosed()).isTrue();
+        assertThat(scenario.getState().minLogStartOffset()).isZero();
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
         KafkaTestClient newClient = scenario.connectClient(A);
         newClient.sendSoftwareName(softwareName);
         assertThat(newClient.deleteRecords(-1)).isEqualTo("logStartOffset=10");
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 200, 0", "400, 400, 0", "0, 60000, 10"})
-    void purgeBehindDelayedMetadataRequestWaitsForDisconnect(
-            long arrivalGapMs, long disconnectDelayMs, long expectedStartOffset) {
+    /** Java sends nothing before the response to its previous request. */
+    @Test
+    void purgeOfJavaClientNeedsOnlyResponseThatFollowsTheLastRecord() {
         KafkaTestClient client = scenario.connectClient(A);
-        client.sendSoftwareName("librdkafka");
-        scenario.runForMs(3_000);
+        client.sendSoftwareName("apache-kafka-java");
         scenario.commitRecords(A, 10);
-        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        scenario.runForMs(10);
         client.findLeader();
-        scenario.runForMs(arrivalGapMs);
-        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
 
-        client.deleteRecords(-1);
-        scenario.runForMs(1_000);
+        assertThat(client.deleteRecords(-1)).isEqualTo("logStartOffset=10");
+    }
 
-        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(expectedStartOffset);
+    @ParameterizedTest
+    @CsvSource({
+        "scenario, false, 0, logStartOffset=10",
+        "scenario, true, 0, NOT_CONTROLLER",
+        "other, false, 0, NOT_CONTROLLER",
+        "scenario, false, 61000, NOT_CONTROLLER"
+    })
+    void onlyRepetitionOfRefusedPurgeDeletesUpToItsHighWatermark(
+            String clientId, boolean connectsBeforeRefusal, long delayMs, String expectedResult) {
+        KafkaTestClient olderClient = scenario.connectClient(A);
+        KafkaTestClient refusedClient = scenario.connectClient(A);
+        scenario.runForMs(10);
+        scenario.commitRecords(A, 10);
+        assertThat(refusedClient.deleteRecords(-1)).isEqualTo("NOT_CONTROLLER");
+        scenario.runForMs(delayMs);
+        KafkaTestClient client = connectsBeforeRefusal ? olderClient : scenario.connectClient(A);
+        client.clientId = clientId;
+        scenario.runForMs(10);
+        scenario.commitRecords(A, 5);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+
+        assertThat(client.deleteRecords(-1)).isEqualTo(expectedResult);
+    }
+
+    @Test
+    void deletionThatTimesOutWhileTheQuorumCannotWriteNeverTakesEffect() {
+        scenario.runForMs(3_000);
+        SimulatedCluster.CONTROLLER_IDS.forEach(id -> scenario.getNode(id).stallLoops("raft", 15_000));
+
+        assertThat(scenario.connectClient(A).deleteTopic()).isEqualTo("REQUEST_TIMED_OUT");
+        scenario.runForMs(30_000);
+
+        assertThat(scenario.getImage().findTopic(Scenario.TOPIC_NAME)).isNotNull();
+        assertThat(scenario.connectClient(A).deleteTopic()).isEqualTo("deleted");
     }
 
     @Test
@@ -304,23 +329,7 @@ final class DelayedAdminRequestTest {
     }
 
     @Test
-    void dropsSettingThatJavaClientSentBeforeItsTopicFirstExisted() {
-        assertDelayedSettingSparesNewerTopic(200);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void settingOfJavaClientWithLateDisconnectSparesNewerTopic() {
-        assertDelayedSettingSparesNewerTopic(60_000);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void purgeOfJavaClientWithLateDisconnectDeletesNothing() {
-        purgeOnIdleConnectionNeedsAClientThatStillWaits("apache-kafka-java", 60_000, 0);
-    }
-
-    private void assertDelayedSettingSparesNewerTopic(long disconnectDelayMs) {
         KafkaTestClient client = scenario.connectClient(A);
         client.sendSoftwareName("apache-kafka-java");
         scenario.runForMs(3_000);
@@ -332,7 +341,6 @@ final class DelayedAdminRequestTest {
         request.resources().iterator().next().setResourceName("newer");
 
         client.sendRequest(request, 2);
-        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
         scenario.runForMs(1_000);
 
         assertThat(scenario.getImage().findTopic("newer").config().getRetentionMs())
@@ -364,9 +372,9 @@ final class DelayedAdminRequestTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void delayedPurgeKeepsRecordsThatWereAcknowledgedAfterItWasSent() {
         KafkaTestClient delayedClient = scenario.connectClient(A);
+        scenario.runForMs(10);
         scenario.sendRecords(A, 10).receiveProduceResult();
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
 
@@ -438,12 +446,12 @@ final class DelayedAdminRequestTest {
     }
 
     /** Returns the resulting {@code retention.ms}. */
-    private long sendSettingOverOlderConnection(long disconnectDelayMs) {
+    private long sendSettingOverOlderConnection(String firstValue, String secondValue, long disconnectDelayMs) {
         ClientSession olderSession = scenario.getBroker(A).node().openSession(new RecordingConnection());
         sendAsKafkaPython(
-                scenario.getBroker(A).node().openSession(new RecordingConnection()), createRetentionChange("-1"));
+                scenario.getBroker(A).node().openSession(new RecordingConnection()), createRetentionChange(firstValue));
         scenario.getBroker(A).runtime().loop().scheduleMs(disconnectDelayMs, olderSession::handleClose);
-        sendAsKafkaPython(olderSession, createRetentionChange("1000"));
+        sendAsKafkaPython(olderSession, createRetentionChange(secondValue));
         scenario.runForMs(5_000);
         return scenario.getImage().findTopic(Scenario.TOPIC_ID).config().getRetentionMs();
     }
