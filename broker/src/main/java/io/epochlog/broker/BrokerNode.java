@@ -46,7 +46,11 @@ public final class BrokerNode {
         this.onStarted = onStarted;
         loop = runtime.loop();
         shards = new ShardSet(loop);
-        health = new ShardHealth(loop, store, settings.controllerClient().heartbeatIntervalMs());
+        health = new ShardHealth(
+                loop,
+                store,
+                () -> shards.getShards().firstEntry().getValue().getHiddenData().listPartitions(),
+                settings.controllerClient().heartbeatIntervalMs());
         controller = new ControllerClient(
                 runtime, settings.controllers(), settings.profile(), settings.controllerClient(), health);
         firstShard = new BrokerShard(runtime, settings, controller, store, sharedReplication, null);

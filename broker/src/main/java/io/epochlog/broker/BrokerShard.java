@@ -2,6 +2,7 @@ package io.epochlog.broker;
 
 import io.epochlog.groups.GroupCoordinator;
 import io.epochlog.kafka.KafkaApi;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.replication.ReplicaManager;
@@ -13,6 +14,7 @@ import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.RepairPeers;
 import io.epochlog.tiering.SharedTiering;
 import io.epochlog.tiering.TieredStorage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One store with its replicas and client sessions. Confined to its own state thread, except where noted. */
@@ -21,6 +23,7 @@ final class BrokerShard {
     record Status(
             StoreStatus store,
             boolean spaceLow,
+            List<PartitionId> tieredHiddenIds,
             long appendStallMs,
             boolean saturated,
             long fetchDelayMs,
@@ -33,6 +36,7 @@ final class BrokerShard {
     private final KafkaApi kafkaApi;
     private final SharedTiering tiering;
 
+    private final HiddenDataReporter hiddenData;
     private volatile Status status;
 
     /** {@code firstShard} is null for shard 0, which has the coordinators. */
@@ -46,6 +50,7 @@ final class BrokerShard {
         this.runtime = runtime;
         this.controller = controller;
         this.store = store;
+        hiddenData = new HiddenDataReporter(runtime.loop(), controller, store);
         // The first listener, so that the store accepts an operation of a new version before any other listener starts
         // one.
         controller.addMetadataListener(
@@ -91,6 +96,10 @@ final class BrokerShard {
         return controller;
     }
 
+    HiddenDataReporter getHiddenData() {
+        return hiddenData;
+    }
+
     LogStore getStore() {
         return store;
     }
@@ -111,6 +120,7 @@ final class BrokerShard {
         return new Status(
                 new StoreStatus(store.getDurableWalPosition(), store.isDiskFull()),
                 store.isSpaceLow(),
+                hiddenData.listPartitions(),
                 store.getAppendStallMs(),
                 runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated(),
                 runtime.batchingDelay().getFetchDelayMs(),

@@ -1,6 +1,7 @@
 package io.epochlog.broker;
 
 import io.epochlog.controller.client.BrokerDiskStatus;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.ActiveClock;
@@ -9,6 +10,7 @@ import io.epochlog.storage.api.LogStore;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -18,11 +20,17 @@ final class ShardHealth implements BrokerDiskStatus {
     private record Observation(BrokerShard.Status status, long activeMs) {}
 
     private final LogStore firstStore;
+    private final Supplier<List<PartitionId>> firstTieredHiddenIds;
     private final ActiveClock clock;
     private final Map<Integer, Observation> observations = new TreeMap<>();
 
     /** {@code tickIntervalMs} is at least the interval at which the shards renew their status. */
-    ShardHealth(EventLoop loop, LogStore firstStore, long tickIntervalMs) {
+    ShardHealth(
+            EventLoop loop,
+            LogStore firstStore,
+            Supplier<List<PartitionId>> firstTieredHiddenIds,
+            long tickIntervalMs) {
+        this.firstTieredHiddenIds = firstTieredHiddenIds;
         this.firstStore = firstStore;
         clock = new ActiveClock(loop, tickIntervalMs);
     }
@@ -81,6 +89,15 @@ final class ShardHealth implements BrokerDiskStatus {
                         observations.entrySet().stream()
                                 .filter(entry -> entry.getValue().status().spaceLow())
                                 .map(Map.Entry::getKey))
+                .toList();
+    }
+
+    @Override
+    public List<PartitionId> listTieredHiddenPartitions() {
+        return Stream.concat(
+                        firstTieredHiddenIds.get().stream(),
+                        observations.values().stream()
+                                .flatMap(observation -> observation.status().tieredHiddenIds().stream()))
                 .toList();
     }
 

@@ -194,7 +194,7 @@ final class BrokerSession {
         pushedIndex = Math.max(pushedIndex, heartbeat.imageIndex());
         pushedBytes = 0;
         controller.getDetector().recordHeartbeat(broker, heartbeat.getStoresByShard(), heartbeat.walStallMs());
-        controller.getHiddenData().recordSpace(sender, heartbeat.lowSpaceShardIndexes());
+        controller.getHiddenData().recordSpace(sender, heartbeat.lowSpaceShardIndexes(), heartbeat.tieredHiddenIds());
         if (firstHeartbeat) {
             controller.getUpgrade().recordProtocolVersion(sender, connection.getProtocolVersion());
             if (connection.getProtocolVersion() < FeatureVersion.V4) {

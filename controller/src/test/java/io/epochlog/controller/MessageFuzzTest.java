@@ -81,7 +81,8 @@ class MessageFuzzTest {
                         0,
                         false,
                         Map.of(1, new StoreStatus(broker.walPosition, false)),
-                        List.of(1)),
+                        List.of(1),
+                        List.of()),
                 FeatureVersion.LATEST);
         broker.node.kill();
         PeerNetwork network = broker.node.start().network();

@@ -18,10 +18,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +54,17 @@ public final class HiddenDataRelease {
 
     private long nextRoundMs;
 
-    private record Shortage(BrokerIncarnation broker, List<Integer> shardIndexes, int releaseCount) {
-        boolean affectsPartition(PartitionState state) {
-            return shardIndexes.contains(state.getShardIndex(broker.brokerId()));
+    private record Shortage(
+            BrokerIncarnation broker,
+            List<Integer> shardIndexes,
+            @Nullable Set<PartitionId> tieredHiddenIds,
+            int releaseCount) {
+        /** The hidden records of a tiered partition can be in the bucket alone. */
+        boolean affectsPartition(Topic topic, int index) {
+            return shardIndexes.contains(topic.partitions().get(index).getShardIndex(broker.brokerId()))
+                    && (!topic.config().isRemoteStorageEnabled()
+                            || tieredHiddenIds == null
+                            || tieredHiddenIds.contains(new PartitionId(topic.id(), index)));
         }
     }
 
@@ -74,14 +84,18 @@ public final class HiddenDataRelease {
         return deletionTimeMs == 0 ? 0 : Math.max(0, timeMs - deletionTimeMs);
     }
 
-    public void recordSpace(BrokerIncarnation broker, List<Integer> lowSpaceShardIndexes) {
+    public void recordSpace(
+            BrokerIncarnation broker, List<Integer> lowSpaceShardIndexes, @Nullable List<PartitionId> tieredHiddenIds) {
         if (lowSpaceShardIndexes.isEmpty()) {
             shortagesByBrokerId.remove(broker.brokerId());
         } else {
             shortagesByBrokerId.compute(
                     broker.brokerId(),
-                    (_, previous) ->
-                            new Shortage(broker, lowSpaceShardIndexes, previous == null ? 1 : previous.releaseCount()));
+                    (_, previous) -> new Shortage(
+                            broker,
+                            lowSpaceShardIndexes,
+                            tieredHiddenIds == null ? null : Set.copyOf(tieredHiddenIds),
+                            previous == null ? 1 : previous.releaseCount()));
         }
     }
 
@@ -115,6 +129,7 @@ public final class HiddenDataRelease {
             return new Shortage(
                     shortage.broker(),
                     shortage.shardIndexes(),
+                    shortage.tieredHiddenIds(),
                     candidates.isEmpty() ? 1 : Math.min(2 * shortage.releaseCount(), MAX_RELEASE_COUNT));
         });
         MetadataImage selectedImage = batch.getImage();
@@ -162,13 +177,14 @@ public final class HiddenDataRelease {
         MetadataImage image = batch.getImage();
         List<Candidate> candidates = new ArrayList<>();
         for (Topic topic : image.listHiddenTopics()) {
-            if (topic.partitions().stream().anyMatch(shortage::affectsPartition)) {
+            if (IntStream.range(0, topic.partitions().size())
+                    .anyMatch(index -> shortage.affectsPartition(topic, index))) {
                 candidates.add(new Candidate(topic, topic.getUndeleteState().deletionTimeMs(), List.of()));
             }
         }
         Map<UUID, List<PartitionId>> partitionsByTopicId = new TreeMap<>();
         for (PartitionId partitionId : batch.getState().getPartitionIndex().withHiddenRecords()) {
-            if (shortage.affectsPartition(batch.getPartition(partitionId))) {
+            if (shortage.affectsPartition(getTopic(image, partitionId.topicId()), partitionId.index())) {
                 partitionsByTopicId
                         .computeIfAbsent(partitionId.topicId(), _ -> new ArrayList<>())
                         .add(partitionId);

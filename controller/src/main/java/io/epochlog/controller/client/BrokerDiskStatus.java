@@ -1,5 +1,6 @@
 package io.epochlog.controller.client;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import java.util.List;
@@ -33,6 +34,11 @@ public interface BrokerDiskStatus {
 
     /** R17: returns the shards whose disks will soon be full, or are. */
     default List<Integer> listLowSpaceShardIndexes() {
+        return List.of();
+    }
+
+    /** R17: returns the tiered partitions of which those shards hold hidden records. */
+    default List<PartitionId> listTieredHiddenPartitions() {
         return List.of();
     }
 }

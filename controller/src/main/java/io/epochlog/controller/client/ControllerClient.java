@@ -397,7 +397,8 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.getAppendStallMs(),
                     diskStatus.isDiskFull(),
                     diskStatus.getFurtherStores(),
-                    diskStatus.listLowSpaceShardIndexes()));
+                    diskStatus.listLowSpaceShardIndexes(),
+                    diskStatus.listTieredHiddenPartitions()));
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(

@@ -1,6 +1,7 @@
 package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.BrokerProfile;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
@@ -81,6 +82,7 @@ public sealed interface BrokerMessage {
      *
      * @param walStallMs the longest stall of any store or loop
      * @param furtherStores the online shards above 0, by shard index; {@code walPosition} and {@code diskFull} describe shard 0
+     * @param tieredHiddenIds the tiered partitions of which the shards with low space hold hidden records; null if that is unknown
      */
     @WireTag(3)
     record Heartbeat(
@@ -92,7 +94,8 @@ public sealed interface BrokerMessage {
             long walStallMs,
             boolean diskFull,
             @Since(4) Map<Integer, StoreStatus> furtherStores,
-            @Since(4) List<Integer> lowSpaceShardIndexes)
+            @Since(4) List<Integer> lowSpaceShardIndexes,
+            @Since(5) @Nullable List<PartitionId> tieredHiddenIds)
             implements BrokerMessage {
         public SortedMap<Integer, StoreStatus> getStoresByShard() {
             SortedMap<Integer, StoreStatus> stores = new TreeMap<>(furtherStores);
