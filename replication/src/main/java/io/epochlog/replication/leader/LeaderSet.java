@@ -61,6 +61,7 @@ public final class LeaderSet {
     private final PrefetchBatch prefetchBatch = new PrefetchBatch();
     private final MetadataRefresher refresher;
     private final RetentionTask retention;
+    private final LogStartRecorder logStartRecorder;
     private final LoadReporter loadReporter;
     private final CompactionTask compaction;
     private final FollowerComparison comparison = new FollowerComparison();
@@ -80,6 +81,7 @@ public final class LeaderSet {
         this.context = context;
         refresher = context.refresher();
         retention = new RetentionTask(context, refresher, participants);
+        logStartRecorder = new LogStartRecorder(context);
         loadReporter = new LoadReporter(context);
         compaction = new CompactionTask(context);
         CommitCycle cycle = new CommitCycle(
@@ -144,6 +146,7 @@ public final class LeaderSet {
         }
         newEpochCount++;
         leader.handleMetadata(topic, state);
+        logStartRecorder.addLeader(leader);
         return leader;
     }
 
@@ -318,6 +321,7 @@ public final class LeaderSet {
             removalLog.logSummaries();
         }
         loadReporter.handleTick(leaders.values());
+        logStartRecorder.handleTick();
         retryMemory.expireStates(nowMs);
         for (Leader leader : watchedLeaders.toArray(new Leader[0])) {
 
