@@ -141,6 +141,13 @@ final class PartialViewTest {
     /** Returns a connection to the old leader, whose successor has committed offset 10. It closes that once it is isolated. */
     private static KafkaTestClient deposeLeader() {
         ClusterScenario scenario = startIsolatingLeader();
+        // The election then leaves time for a failed refresh of the metadata, before the old leader stops serving.
+        for (int controllerId : scenario.cluster.getControllerIds()) {
+            scenario.simulation.getNetwork().unblockLink(A, controllerId);
+            scenario.simulation.getNetwork().unblockLink(controllerId, A);
+            scenario.simulation.getNetwork().refuseConnections(A, controllerId);
+            scenario.simulation.getNetwork().resetConnections(A, controllerId);
+        }
         KafkaTestClient client = scenario.connectClient(A);
         scenario.awaitLeader(2, B);
         scenario.commitRecords(B, 1);

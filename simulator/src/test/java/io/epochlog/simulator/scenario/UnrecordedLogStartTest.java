@@ -9,20 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R11: release 0.1.0 has expired ten of twenty records, and the metadata shows neither that nor a retention limit. */
 final class UnrecordedLogStartTest extends RetentionTestBase {
-    private TieredScenario tiered;
+    private final TieredScenario tiered;
 
     UnrecordedLogStartTest() {
         super(FeatureVersion.V1);
-    }
-
-    @BeforeEach
-    void expireRecordsAndRestart() {
         scenario.commitRecords(A, 10);
         scenario.commitRecords(A, 10);
         setRetention(A, Long.MAX_VALUE);
