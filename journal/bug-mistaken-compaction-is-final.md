@@ -8,8 +8,8 @@
 
 **Fix.** The change, also by a cluster-wide default, sets `limitLoweredTimeMs`. A leader raises neither point nor horizon until `undelete.retention.ms` after that time.
 
-**Test.** `CompactionScenarioTest.changeToCompactionIsReversibleAcrossLeaderChange`.
+**Test.** `CompactionScenarioTest.changeToCompactionIsReversibleAcrossLeaderChange`, `RetentionUpgradeTest.changeToCompactionWaitsForTheRetentionTime`.
 
 **Cost.** Compaction also pauses for that long after a lowered retention limit or an undeletion, even beyond `max.compaction.lag.ms`. After the change, normally expired records stay restorable for that long too.
 
-**Options.** A separate time would avoid those costs, but needs a new format, and so would not work before the finalization. The pause after an undeletion is needed anyway: a default can have turned compaction on while the topic was hidden. As for a lowered limit, a change in the seconds before the retention time has begun has no time, and is not delayed.
+**Options.** A separate time would avoid those costs, but needs a new format, and so would not work before the finalization. The pause after an undeletion is needed anyway: a default can have turned compaction on while the topic was hidden. After a finalization from below feature version 4, a change has no time until the retention time has begun. The controller refuses it until then, unless `undelete.retention.ms` is 0.

@@ -155,7 +155,7 @@ public final class TopicOperations {
         Topic topic = RequestException.requireTopic(batch.getImage(), request.topicId());
         TopicConfig config =
                 TopicValidation.mergeSettings(topic.name(), topic.config(), request.settings(), request.resetKeys());
-        checkChange(batch, topic, config);
+        checkChange(batch, topic, config, retentionTimeMs);
         if (!request.validateOnly() && !config.equals(topic.config())) {
             UndeleteState state = retentionTimeMs > 0 && config.hasLowerLimitThan(topic.config())
                     ? topic.getUndeleteState().withLoweredLimit(retentionTimeMs)
@@ -175,7 +175,7 @@ public final class TopicOperations {
         TopicValidation.checkFeatureVersion4("a cluster-wide default", image.getFeatureVersion());
         for (Topic topic : image.getTopics()) {
             if (!topic.isInternal()) {
-                checkChange(batch, topic, topic.config().withDefaults(settings));
+                checkChange(batch, topic, topic.config().withDefaults(settings), retentionTimeMs);
             }
         }
         batch.countInputs(image.getTopics().size());
@@ -184,7 +184,7 @@ public final class TopicOperations {
         }
     }
 
-    private static void checkChange(WriteBatch batch, Topic topic, TopicConfig config) {
+    private static void checkChange(WriteBatch batch, Topic topic, TopicConfig config, long retentionTimeMs) {
         TopicValidation.checkValueLengths(config, topic.partitions().size());
         if (config.isCompacted()) {
             GroupProtections.checkReleased(topic, List.of());
@@ -192,6 +192,16 @@ public final class TopicOperations {
         TopicValidation.checkSettings(
                 topic.isInternal(), config, batch.getImage().getFeatureVersion());
         RemoteOperations.checkSettings(batch.getImage(), topic.name(), topic.config(), config);
+        // R17: without a time, no leader could tell how long the change stays reversible.
+        if (retentionTimeMs == 0
+                && config.isCompacted()
+                && !topic.config().isCompacted()
+                && config.getUndeleteRetentionMs() > 0) {
+            throw new RequestException(
+                    ControllerError.INVALID_CONFIG,
+                    "cleanup.policy=compact could not be undone for topic=" + topic.name()
+                            + " until the brokers' clocks agree after the upgrade; repeat the change, or add undelete.retention.ms=0");
+        }
         if (config.getMinInSyncReplicas() > topic.config().getMinInSyncReplicas()) {
             topic.partitions()
                     .forEach(partition -> TopicValidation.checkReplicationFactor(

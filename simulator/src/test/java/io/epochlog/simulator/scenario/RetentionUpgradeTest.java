@@ -5,9 +5,11 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,26 @@ final class RetentionUpgradeTest extends RetentionTestBase {
 
         assertExpiryAfterRetention(A, B, C);
         assertThat(usesRetentionTime()).isTrue();
+    }
+
+    /** R17. */
+    @Test
+    void changeToCompactionWaitsForTheRetentionTime() {
+        ControllerRequest change = new ControllerRequest.AlterTopicSettings(
+                Scenario.TOPIC_ID, Map.of("cleanup.policy", "compact"), List.of(), false);
+        scenario.getNode(B).shiftWallClock(-DAY_MS);
+        scenario.partitionNode(C, List.of(A, B));
+        scenario.runForMs(4_000);
+        finalizeUpgrade();
+        assertThat(scenario.callController(A, change))
+                .isInstanceOfSatisfying(
+                        ControllerReply.Failure.class,
+                        failure -> assertThat(failure.message()).contains("could not be undone"));
+
+        scenario.getNode(B).shiftWallClock(DAY_MS);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.waitUntil(this::usesRetentionTime);
+        assertThat(scenario.callController(A, change)).isInstanceOf(ControllerReply.Success.class);
     }
 
     @Test
