@@ -142,7 +142,8 @@ class MessageFuzzTest {
                         new PartitionProposal.StartEpoch(
                                 partitionId, state.version(), new LineageEntry(state.epoch(), 0, -1), state.isr()),
                         new PartitionProposal.ChangeIsr(partitionId, state.epoch(), state.version(), state.isr()),
-                        new PartitionProposal.ReportPosition(partitionId, state.epoch(), LogPosition.EMPTY, false),
+                        new PartitionProposal.ReportPosition(
+                                partitionId, state.epoch(), LogPosition.EMPTY, false, true),
                         new PartitionProposal.HandOver(partitionId, state.epoch(), false))));
         messages.add(new BrokerMessage.Register(
                 topicId,

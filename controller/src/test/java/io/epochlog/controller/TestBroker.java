@@ -171,7 +171,7 @@ public final class TestBroker implements BrokerDiskStatus {
                     proposals.add(new PartitionProposal.HandOver(partitionId, state.epoch(), false));
                 }
                 proposals.add(new PartitionProposal.ReportPosition(
-                        partitionId, state.epoch(), position, client.isLogLost(partitionId)));
+                        partitionId, state.epoch(), position, client.isLogLost(partitionId), true));
             } else if (getIdentity().equals(state.leader()) && !state.isEpochStarted() && startsEpochs) {
                 LineageEntry start = new LineageEntry(state.epoch(), position.offset(), position.epoch());
                 proposals.add(new PartitionProposal.StartEpoch(

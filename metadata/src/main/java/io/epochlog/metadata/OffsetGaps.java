@@ -15,6 +15,21 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return gaps.isEmpty() ? 0 : gaps.getLast().endOffset();
     }
 
+    /** Returns the gaps of forced elections, and the initial one. */
+    public List<OffsetGap> listWithoutRestores() {
+        return gaps.stream().filter(gap -> !gap.restore()).toList();
+    }
+
+    /** Returns the epoch of the last restore gap, or -1. */
+    public int findLastRestoreEpoch() {
+        for (int index = gaps.size() - 1; index >= 0; index--) {
+            if (gaps.get(index).restore()) {
+                return gaps.get(index).epoch();
+            }
+        }
+        return -1;
+    }
+
     /** Returns the offset at which the partition began. Lower offsets belong to deleted topics of the same name. */
     public long getFirstOffset() {
         return !gaps.isEmpty() && gaps.getFirst().isInitial() ? gaps.getFirst().endOffset() : 0;

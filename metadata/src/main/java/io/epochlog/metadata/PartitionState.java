@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastForcedEpoch the latest epoch that a forced election assigned, or -1 (R9)
  * @param lastRecoveryEpoch the latest epoch that a recovery election assigned, or -1 (R9)
  * @param minLogStartOffset the records below this offset are deleted for good; every leader removes them before it serves
- * @param offsetGaps one for each election that was forced at feature version 2 or later, oldest first
+ * @param offsetGaps one for each election that was forced at feature version 2 or later, and for each possible restore; oldest first
  * @param originalReplicaCount how many leading {@code replicas} predate the reassignment in progress; 0 if none or unknown
  * @param shardIndexes the shard of each of {@code replicas} on its broker; empty if all are 0
  * @param targetShardIndexes likewise for {@code targetReplicas}
@@ -177,11 +177,17 @@ public record PartitionState(
         return isElectionPending(lastForcedEpoch);
     }
 
+    /** R16: returns whether the logs can be from a backup, and no epoch has started since. */
+    public boolean isRestorePending() {
+        return isElectionPending(getGaps().findLastRestoreEpoch());
+    }
+
     /** S19: returns whether the pending forced election prefers the leader's log to the bucket. */
     public boolean areUploadsIgnored() {
+        List<OffsetGap> forcedGaps = getGaps().listWithoutRestores();
         return isForcedElectionPending()
-                && !offsetGaps.isEmpty()
-                && offsetGaps.getLast().uploadsIgnored();
+                && !forcedGaps.isEmpty()
+                && forcedGaps.getLast().uploadsIgnored();
     }
 
     public boolean isEpochStarted() {

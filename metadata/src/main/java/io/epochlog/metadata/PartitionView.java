@@ -19,6 +19,7 @@ public final class PartitionView {
 
     private static final int ALL_FLAGS = HAS_LEADER | HAS_SHARDS | HAS_START | HAS_GAP_FLAGS;
     private static final int GAP_IGNORES_UPLOADS = 1;
+    private static final int GAP_IS_RESTORE = 2;
     private static final int MEMBER_LENGTH = 3;
     private static final int START_LENGTH = 3;
     private static final int GAP_LENGTH = 4;
@@ -96,7 +97,7 @@ public final class PartitionView {
     }
 
     private static int encodeGapFlags(OffsetGap gap) {
-        return gap.uploadsIgnored() ? GAP_IGNORES_UPLOADS : 0;
+        return (gap.uploadsIgnored() ? GAP_IGNORES_UPLOADS : 0) | (gap.restore() ? GAP_IS_RESTORE : 0);
     }
 
     /** Shows partition {@code index} of {@code topic}, which may be null. Returns false if there is none. */
@@ -240,7 +241,8 @@ public final class PartitionView {
                     values.getLong(first + 1),
                     values.getLong(first + 2),
                     values.getLong(first + 3),
-                    (flags & GAP_IGNORES_UPLOADS) != 0);
+                    (flags & GAP_IGNORES_UPLOADS) != 0,
+                    (flags & GAP_IS_RESTORE) != 0);
         }
         return List.of(gaps);
     }

@@ -34,9 +34,11 @@ import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class ReplicaManager implements LocalReplicas {
     private final ReplicationMetrics metrics;
     private final List<Consumer<PartitionLeader>> leadershipListeners = new ArrayList<>();
     private final PlannedLosses plannedLosses;
+    private final Set<PartitionId> continuousIds = new HashSet<>();
     private final Participants transactionParticipants;
     private final RetentionChannel retentionChannel;
     private @Nullable ReplicaSet replicas;
@@ -173,6 +176,7 @@ public final class ReplicaManager implements LocalReplicas {
                         retentionClock,
                         proposals,
                         plannedLosses,
+                        continuousIds,
                         retentionChannel,
                         remoteStorage,
                         metrics,

@@ -235,6 +235,9 @@ final class ReplicaSet {
         }
         Replica replica =
                 replicas.computeIfAbsent(partitionId, id -> new Replica(guard.getOrCreateLog(id), this::handleRewrite));
+        if (state.isEpochStarted() && state.isr().contains(context.identity())) {
+            context.continuousIds().add(partitionId);
+        }
         Role role = replica.getRole();
         if (role != null && role.getEpoch() == state.epoch()) {
             role.handleMetadata(topic, state);
@@ -372,6 +375,7 @@ final class ReplicaSet {
                 && (replica == null || replica.getRole() == null)
                 && (state == null || retiredLogs.requestDeletion(partitionId, state))) {
             replicas.remove(partitionId);
+            context.continuousIds().remove(partitionId);
             retiredLogs.removeLog(partitionId);
             guard.deleteLog(partitionId);
         }

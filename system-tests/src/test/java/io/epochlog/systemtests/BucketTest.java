@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.launcher.ClusterSpec;
 import io.epochlog.launcher.LocalCluster;
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.LogRecord;
@@ -145,7 +146,10 @@ class BucketTest {
         assertThat(listLocalStart(clients, partition)).isEqualTo(2_000);
 
         fixture.runCommandInJvm("cluster", "claim-bucket").assertSuccess();
-        ClusterControl.waitUntil("uploads resume", () -> listLocalStart(clients, partition) == 3_000);
+        assertThat(records.get(2_000).offset()).isGreaterThanOrEqualTo(2_000 + OffsetGap.OFFSET_INCREMENT);
+        ClusterControl.waitUntil(
+                "uploads resume",
+                () -> listLocalStart(clients, partition) == records.getLast().offset() + 1);
         fixture.runCommandInJvm("cluster", "health", "--wait").assertSuccess();
         assertThat(clients.readTopic(topic)).isEqualTo(records);
     }

@@ -92,7 +92,7 @@ final class PartitionQuarantine {
     /** Returns the gap of the forced election that removed the batch at {@code position}, or null if none did. */
     @Nullable
     OffsetGap findGap(LogPosition position) {
-        return gaps.gaps().stream()
+        return gaps.listWithoutRestores().stream()
                 .filter(gap -> gap.epoch() > position.epoch()
                         && gap.startOffset() <= position.offset()
                         && position.offset() < gap.endOffset())

@@ -11,6 +11,7 @@ import io.epochlog.metadata.control.Assignment;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,19 @@ public final class PartitionTransitions {
                         .map(gap ->
                                 !gap.isInitial() && state.isElectionPending(gap.epoch()) ? gap.withEpoch(epoch) : gap)
                         .toList());
+    }
+
+    /**
+     * R16: precedes an election among logs that can be from a backup. Two restores of one backup have equal disks, so only {@code randomOffsetCount}
+     * separates their offsets.
+     */
+    static PartitionState addRestoreGap(PartitionState state, long randomOffsetCount) {
+        long endOffset = Math.addExact(computeOffsetBound(state), randomOffsetCount);
+        OffsetGap gap = new OffsetGap(
+                Math.incrementExact(state.epoch()), endOffset, endOffset, state.getVisibleStartOffset(), false, true);
+        return changeGaps(
+                state,
+                Stream.concat(state.offsetGaps().stream(), Stream.of(gap)).toList());
     }
 
     /** S19: records the operator's choice in the gap of the forced election that {@code state} has just had. */
@@ -193,7 +207,23 @@ public final class PartitionTransitions {
                 start,
                 minLogStartOffset,
                 clampRanges(state.hiddenRanges(), minLogStartOffset, nextRecordOffset),
-                locateGaps(state.offsetGaps(), start, lineage));
+                locateGaps(extendPendingGaps(state, start), start, lineage));
+    }
+
+    /** After a restore, the leader can continue after uploads that contain gaps of their own. The new gaps move above those. */
+    private static List<OffsetGap> extendPendingGaps(PartitionState state, LineageEntry start) {
+        if (!state.isRestorePending()) {
+            return state.offsetGaps();
+        }
+        Predicate<OffsetGap> isPending = gap -> !gap.isInitial() && gap.epoch() > start.parentEpoch();
+        long missingCount = state.offsetGaps().stream()
+                .filter(isPending)
+                .mapToLong(gap -> start.startOffset() + OffsetGap.OFFSET_INCREMENT - gap.endOffset())
+                .reduce(0, Math::max);
+        long addedCount = Math.ceilDiv(missingCount, OffsetGap.OFFSET_INCREMENT) * OffsetGap.OFFSET_INCREMENT;
+        return state.offsetGaps().stream()
+                .map(gap -> isPending.test(gap) ? gap.withEndOffset(gap.endOffset() + addedCount) : gap)
+                .toList();
     }
 
     /** Until an epoch after a forced election has committed, successive leaders can begin its gap at different offsets. */

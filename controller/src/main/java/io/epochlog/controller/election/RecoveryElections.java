@@ -88,7 +88,13 @@ public final class RecoveryElections {
                 .containsValue(new IncompleteLog(sender, proposal.epoch()));
         reportsByBroker.put(
                 sender.brokerId(),
-                new Report(sender, proposal.epoch(), proposal.position(), proposal.logLost(), incomplete));
+                new Report(
+                        sender,
+                        proposal.epoch(),
+                        proposal.position(),
+                        proposal.logLost(),
+                        incomplete,
+                        proposal.continuous()));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         if (UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
@@ -225,12 +231,18 @@ public final class RecoveryElections {
     private BrokerIncarnation selectHighest(WriteBatch batch, PartitionState partition, List<Report> validReports) {
         LogPosition highest =
                 Collections.max(validReports.stream().map(Report::position).toList());
+        List<Report> highestReports = validReports.stream()
+                .filter(report -> report.position().equals(highest))
+                .toList();
+        // S19: after a recovery, only a continuous log can lead without the bucket.
+        boolean prefersContinuous =
+                partition.hasRecoveredMember() && highestReports.stream().anyMatch(Report::continuous);
         return elections.selectLeader(
                 batch,
                 partition.replicas(),
                 partition::getShardIndex,
-                validReports.stream()
-                        .filter(report -> report.position().equals(highest))
+                highestReports.stream()
+                        .filter(report -> report.continuous() || !prefersContinuous)
                         .map(Report::sender)
                         .toList());
     }
@@ -261,7 +273,7 @@ public final class RecoveryElections {
         BrokerIncarnation currentLeader = partition.leader();
         if (currentLeader != null
                 && request.brokerId() == currentLeader.brokerId()
-                && RequestException.requireTopic(batch.getImage(), partitionId.topicId())
+                && RequestException.requireStoredTopic(batch.getImage(), partitionId.topicId())
                         .mayAwaitBucket(partitionId.index())) {
             // S19: its election has already established that it may lead.
             batch.addCommitCallback(() -> LOG.warn(
@@ -466,7 +478,11 @@ public final class RecoveryElections {
 
     private void completeElection(
             WriteBatch batch, PartitionId partitionId, BrokerIncarnation leader, ElectionKind kind) {
+        long continuousCount = listValidReports(batch.getImage(), partitionId, batch.getPartition(partitionId)).stream()
+                .filter(Report::continuous)
+                .count();
         skipLostEpochs(batch, partitionId);
+        RestoreGaps.addGapIfRequired(batch, partitionId, continuousCount);
         reports.remove(partitionId);
         elections.electLeader(batch, partitionId, leader, kind);
     }
@@ -516,7 +532,12 @@ public final class RecoveryElections {
     }
 
     private record Report(
-            BrokerIncarnation sender, int epoch, LogPosition position, boolean logLost, boolean incomplete) {}
+            BrokerIncarnation sender,
+            int epoch,
+            LogPosition position,
+            boolean logLost,
+            boolean incomplete,
+            boolean continuous) {}
 
     private record IncompleteLog(BrokerIncarnation sender, int epoch) {}
 }

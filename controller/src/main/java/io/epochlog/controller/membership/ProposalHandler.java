@@ -130,10 +130,10 @@ public final class ProposalHandler {
         starts.forEach(start -> handleProposal(batch, start.sender(), start.proposal()));
     }
 
-    /** R16: no record is written to a partition, or after a forced election, that a recovery could forget. */
+    /** R16: no record is written to a partition, or after a forced election or a restore gap, that a recovery could forget. */
     private static boolean isStartPremature(WriteBatch batch, PartitionId partitionId, PartitionState partition) {
         LineageEntry lastStart = partition.lastStart();
-        return (lastStart == null || lastStart.epoch() < partition.lastForcedEpoch())
+        return (lastStart == null || partition.isForcedElectionPending() || partition.isRestorePending())
                 && batch.getState().isAwaitingBarrier(partitionId);
     }
 

@@ -43,7 +43,7 @@ public final class ControllerState {
     private PSortedMap<UUID, PersistentByteArrays> lineages = TreePMap.empty();
 
     private PSortedMap<PartitionId, List<Integer>> originalReplicas = TreePMap.empty();
-    /** The barrier that each partition's creation, forced election, reassignment target or move between shards waits for (R16). */
+    /** The barrier that each partition's creation, offset gap, forced election, reassignment target or move between shards waits for (R16). */
     private PSortedMap<PartitionId, Long> awaitedBarriers = TreePMap.empty();
 
     private RecentChanges recentChanges = RecentChanges.EMPTY;
@@ -286,6 +286,7 @@ public final class ControllerState {
             if (!image.getHistory().isStable()
                     && (before == null
                             || before.lastForcedEpoch() != after.lastForcedEpoch()
+                            || before.offsetGaps().size() != after.offsetGaps().size()
                             || !before.targetReplicas().equals(after.targetReplicas())
                             || !before.targetShardIndexes().equals(after.targetShardIndexes())
                             || hasMovedReplica(before, after))) {

@@ -39,7 +39,7 @@ class ProposalInboxTest {
                 incarnation,
                 IntStream.range(startIndex, endIndex)
                         .<PartitionProposal>mapToObj(index -> new PartitionProposal.ReportPosition(
-                                new PartitionId(new UUID(1, 1), index), 1, new LogPosition(0, 0), false))
+                                new PartitionId(new UUID(1, 1), index), 1, new LogPosition(0, 0), false, true))
                         .toList()));
         assertThat(BrokerMessage.isPropose(message)).isTrue();
         return message;

@@ -109,6 +109,14 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return state == null ? -1 : state.epoch();
     }
 
+    /** Like {@link #getLastForcedEpoch}, but a restore gap counts too. */
+    public int getLastLossEpoch(PartitionId partitionId) {
+        PartitionState state = image.findPartition(partitionId);
+        return state == null
+                ? -1
+                : Math.max(state.lastForcedEpoch(), state.getGaps().findLastRestoreEpoch());
+    }
+
     /** Also finds internal topics, but no hidden ones. */
     public @Nullable String findTopicName(UUID topicId) {
         Topic topic = image.findTopic(topicId);

@@ -99,7 +99,7 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     public long sumForcedEpochs(List<PartitionId> partitionIds) {
         long sum = 0;
         for (PartitionId id : partitionIds) {
-            sum += coordinatorPartition.getTopics().getLastForcedEpoch(id) + 1L;
+            sum += coordinatorPartition.getTopics().getLastLossEpoch(id) + 1L;
         }
         return sum;
     }

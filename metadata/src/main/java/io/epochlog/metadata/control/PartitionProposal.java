@@ -35,13 +35,16 @@ public sealed interface PartitionProposal {
      * R8. The sender's durable position, which cannot change while the leaderless {@code epoch} lasts.
      *
      * @param logLost whether the log lost data and has not rejoined the ISR since (R16)
+     * @param continuous whether the sending process has been in the ISR of a started epoch, so that its log is not from a backup
      */
     @WireTag(3)
     record ReportPosition(
             PartitionId partitionId,
             int epoch,
             LogPosition position,
-            @Since(2) boolean logLost) implements PartitionProposal {}
+            @Since(2) boolean logLost,
+            @Since(5) boolean continuous)
+            implements PartitionProposal {}
 
     /**
      * The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. In

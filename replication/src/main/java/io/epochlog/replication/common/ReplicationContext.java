@@ -17,9 +17,14 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the roles of one shard in one incarnation share. */
+/**
+ * What the roles of one shard in one incarnation share.
+ *
+ * @param continuousIds R16: the partitions in whose ISR this process has been during a started epoch, in any incarnation
+ */
 public record ReplicationContext(
         BrokerIncarnation identity,
         NodeRuntime runtime,
@@ -33,6 +38,7 @@ public record ReplicationContext(
         RetentionClock retentionClock,
         ProposalSender proposals,
         PlannedLosses plannedLosses,
+        Set<PartitionId> continuousIds,
         RetentionChannel retentionChannel,
         @Nullable RemoteStorage remoteStorage,
         ReplicationMetrics metrics,

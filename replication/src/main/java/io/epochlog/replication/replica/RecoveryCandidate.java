@@ -38,7 +38,8 @@ public final class RecoveryCandidate implements Role {
                 log.getPartitionId(),
                 epoch,
                 log.getEndPosition(),
-                context.controller().isLogLost(log.getPartitionId()));
+                context.controller().isLogLost(log.getPartitionId()),
+                context.continuousIds().contains(log.getPartitionId()));
         if (OffsetsLogRebuild.isIncomplete(context, log)) {
             context.proposals()
                     .submitProposals(

@@ -7,6 +7,7 @@ import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.RemoteStorage.Preparation;
 import io.epochlog.replication.common.ReplicationContext;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.snapshot.LogSnapshot;
@@ -73,7 +74,14 @@ public final class RemoteRestore implements Role {
     private static boolean mayHaveLostPointer(ReplicationContext context, PartitionLog log, PartitionState state) {
         MetadataImage image = context.controller().getImage();
         Topic topic = image.findTopic(log.getPartitionId().topicId());
-        if (topic == null || !topic.config().isRemoteStorageEnabled()) {
+        if (topic == null || !topic.config().isRemoteStorageEnabled() || !state.hasRecoveredMember()) {
+            return false;
+        }
+        // An election before feature version 5 left no restore gap, so this log must be continuous too.
+        if (image.getFeatureVersion() >= FeatureVersion.V5
+                && !state.isRestorePending()
+                && !state.isForcedElectionPending()
+                && context.continuousIds().contains(log.getPartitionId())) {
             return false;
         }
         int lastEpoch = state.lastStart() == null

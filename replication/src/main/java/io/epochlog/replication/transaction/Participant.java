@@ -184,7 +184,12 @@ final class Participant {
     }
 
     private TransactionRequest.Reason selectReason(TransactionRange open, TransactionRequest.Reason usualReason) {
-        return mayHaveLostRecords(open) ? TransactionRequest.Reason.FORCED_ELECTION : usualReason;
+        if (!mayHaveLostRecords(open)) {
+            return usualReason;
+        }
+        return leader.getGaps().listWithoutRestores().stream().anyMatch(gap -> open.firstOffset() < gap.endOffset())
+                ? TransactionRequest.Reason.FORCED_ELECTION
+                : TransactionRequest.Reason.RESTORE;
     }
 
     /**
@@ -276,7 +281,7 @@ final class Participant {
                 new Admission(producer.epoch(), reply.transactionNumber(), loop.getMonotonicMs()));
     }
 
-    /** Returns whether the transaction was open at a forced election. */
+    /** Returns whether the transaction was open at a forced election or a restore gap. */
     private boolean mayHaveLostRecords(TransactionRange open) {
         return open.firstOffset() < leader.getGaps().getMinRecordOffset();
     }

@@ -59,7 +59,9 @@ public sealed interface TransactionRequest {
         REVIEW,
         OPERATOR_ABORT,
         /** The transaction was open at a forced election, which may have removed its batches, or its marker and later transactions. */
-        FORCED_ELECTION
+        FORCED_ELECTION,
+        /** The transaction was open at a restore gap, so it may lack later batches. A decision in the same backup is complete. From feature version 5 on. */
+        RESTORE
     }
 
     /** Has the partition apply the coordinator's committed decision. */

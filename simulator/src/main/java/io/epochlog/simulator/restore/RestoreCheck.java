@@ -146,6 +146,7 @@ public final class RestoreCheck {
 
     private void recordWrite(NavigableMap<Long, String> values) {
         requiredValues.putAll(values);
+        values.keySet().forEach(offset -> checkIdentifier("offset=" + offset));
         checkIdentifier("epoch=" + restorable.getState().epoch());
     }
 

@@ -370,6 +370,9 @@ enum Mutation {
             Patch.replaceCall(
                     "controller.recovery.ClusterRecovery#installImage -> nextInt",
                     (code, _) -> code.pop().iconst_0())),
+    S19_RESTORE_REUSES_OFFSETS(
+            "used offset",
+            Patch.overrideResult("controller.election.RestoreGaps#addGapIfRequired -> hasRecoveredMember", false)),
     S19_BUCKET_REPLACES_LOG(
             "P1", Patch.overrideResult("tiering.LeaderPreparation#resolveConflict -> isForcedElectionPending", true)),
     S19_PART_OF_TRANSACTION_IS_INSTALLED(

@@ -5,6 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.control.ControllerReply;
@@ -38,8 +39,8 @@ final class LostForcedElectionTest {
         assertThat(commitNextRecord()).isGreaterThanOrEqualTo(OffsetGap.OFFSET_INCREMENT);
         assertThat(scenario.getState().minLogStartOffset()).isEqualTo(13);
         assertThat(scenario.getState().offsetGaps())
-                .extracting(OffsetGap::deletedOffset)
-                .containsExactly(13L);
+                .extracting(OffsetGap::restore, OffsetGap::deletedOffset)
+                .containsExactly(tuple(true, 13L), tuple(false, 13L));
         assertThat(scenario.readBatches(C))
                 .filteredOn(batch -> batch.iterator().hasNext())
                 .allMatch(batch -> batch.baseOffset() >= 13)
@@ -55,8 +56,8 @@ final class LostForcedElectionTest {
 
         assertThat(commitNextRecord()).isGreaterThanOrEqualTo(OffsetGap.OFFSET_INCREMENT);
         assertThat(scenario.getState().offsetGaps())
-                .extracting(OffsetGap::startOffset)
-                .containsExactly(4L);
+                .extracting(OffsetGap::restore, OffsetGap::startOffset)
+                .containsExactly(tuple(true, 4L), tuple(false, 4L));
         assertThat(scenario.listQuarantinedRanges(B)).isEqualTo(List.of("[4,13)", "[13,21)"));
     }
 
@@ -69,8 +70,8 @@ final class LostForcedElectionTest {
 
         assertThat(commitNextRecord()).isGreaterThanOrEqualTo(OffsetGap.OFFSET_INCREMENT);
         assertThat(scenario.getState().offsetGaps())
-                .extracting(OffsetGap::startOffset)
-                .containsExactly(7L);
+                .extracting(OffsetGap::restore, OffsetGap::startOffset)
+                .containsExactly(tuple(true, 7L), tuple(false, 7L));
         assertThat(scenario.listQuarantinedRanges(C)).isEmpty();
     }
 
@@ -86,8 +87,8 @@ final class LostForcedElectionTest {
         scenario.startBrokers(C);
         forceElectionOfOfflinePartition();
         assertThat(scenario.getState().offsetGaps())
-                .extracting(OffsetGap::startOffset)
-                .containsExactly(7L);
+                .extracting(OffsetGap::restore, OffsetGap::startOffset)
+                .containsExactly(tuple(true, 7L), tuple(false, 7L));
     }
 
     /** Broker A has the same disk as if its tail had been committed, so it must keep that tail. */
@@ -101,8 +102,8 @@ final class LostForcedElectionTest {
         scenario.forceElection(3, A);
 
         assertThat(scenario.getState().offsetGaps())
-                .extracting(OffsetGap::startOffset)
-                .containsExactly(14L);
+                .extracting(OffsetGap::restore, OffsetGap::startOffset)
+                .containsExactly(tuple(true, 14L), tuple(false, 14L));
     }
 
     @Test
@@ -145,7 +146,10 @@ final class LostForcedElectionTest {
         recoverWithoutNewestImage(false);
 
         scenario.waitUntil(scenario.cluster::isHealthy);
-        assertThat(commitNextRecord()).isEqualTo(4);
+        assertThat(scenario.getState().lastForcedEpoch()).isEqualTo(-1);
+        OffsetGap gap = scenario.getState().offsetGaps().getFirst();
+        assertThat(gap).returns(true, OffsetGap::restore).returns(4L, OffsetGap::startOffset);
+        assertThat(commitNextRecord()).isEqualTo(gap.endOffset());
     }
 
     private void forceElectionOfOfflinePartition() {

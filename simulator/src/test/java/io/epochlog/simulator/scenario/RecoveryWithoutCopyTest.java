@@ -44,8 +44,9 @@ final class RecoveryWithoutCopyTest {
         assertThat(scenario.getState().lastForcedEpoch()).isGreaterThanOrEqualTo(forcedEpoch);
         scenario.waitUntil(scenario.cluster::isHealthy);
         assertThat(scenario.getState().offsetGaps())
-                .extracting(OffsetGap::epoch, OffsetGap::startOffset)
-                .containsExactly(tuple(forcedEpoch, 3L));
+                .extracting(OffsetGap::epoch, OffsetGap::startOffset, OffsetGap::restore)
+                .containsExactly(
+                        tuple(forcedEpoch, 3L, false), tuple(scenario.getState().lastRecoveryEpoch(), 3L, true));
         assertThat(scenario.listQuarantinedRanges(A)).containsExactly("[3,8)");
     }
 

@@ -4,6 +4,7 @@ import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
 import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.runtime.FeatureVersion;
@@ -43,6 +44,72 @@ final class RestoredHistoryTest {
 
         assertThat(epochs.getLast()).isGreaterThan(epochs.getFirst() + 10);
         assertThat(Math.abs(producerIds.getLast() - producerIds.getFirst())).isGreaterThan(20_000_000);
+    }
+
+    @Test
+    void consumerWithoutEpochSkipsNoRecordOfRestoredCluster() {
+        startCluster(Map.of(), false);
+        produceRecords(10);
+        Backup backup = restorable.createBackup();
+        long position = client.produceRecords(10).lastKey() + 1;
+
+        restoreBackup(backup);
+        NavigableMap<Long, String> firstValues = client.produceRecords(20);
+        assertThat(client.readRecords(position, false)).isEqualTo(firstValues);
+        restoreBackup(backup);
+
+        assertThat(client.produceRecords(20))
+                .doesNotContainKeys(firstValues.keySet().toArray(Long[]::new));
+    }
+
+    @Test
+    void restoreBeforeFinalizationLeavesNoGap() {
+        startCluster(Map.of(), true);
+        produceRecords(10);
+
+        restoreBackup(restorable.createBackup());
+
+        assertThat(client.produceRecords(1)).containsOnlyKeys(10L);
+    }
+
+    @ParameterizedTest(name = "restartsBroker={0}")
+    @ValueSource(booleans = {false, true})
+    void recoveryUnderRunningBrokersNeedsNeitherGapNorBucket(boolean restartsBroker) {
+        startCluster(DROPS, false);
+        produceRecords(10);
+        restorable.awaitUploads();
+        restorable.getBucket().setStopped(true);
+        if (restartsBroker) {
+            int leaderId = restorable.findLeaderId();
+            restorable.getCluster().restoreControllers(Map.of());
+            restorable.getCluster().getSimulation().getNode(leaderId).kill();
+            restorable.getCluster().startNode(leaderId);
+            restorable.getCluster().getSimulation().runForMs(500);
+        }
+
+        restorable.recoverControllers();
+        restorable.awaitHealth();
+
+        assertThat(client.produceRecords(1)).containsOnlyKeys(10L);
+    }
+
+    /** The first recovery has registered the restored processes, but no epoch has started. */
+    @Test
+    void repeatedRecoveryStillReadsMarkersForRestoredLogs() {
+        startCluster(UPLOADS, false);
+        produceRecords(10);
+        Backup backup = restorable.createBackup();
+        produceRecords(10);
+        restorable.awaitUploads();
+        restorable.getBucket().setStopped(true);
+        restorable.restoreBackup(backup);
+        awaitProblem("waits for the bucket");
+
+        restorable.recoverControllers();
+        restorable.getBucket().setStopped(false);
+        restorable.awaitHealth();
+
+        assertBothTiersHaveExpectedRecords();
     }
 
     @ParameterizedTest(name = "beforeFinalization={0}")
@@ -202,14 +269,13 @@ final class RestoredHistoryTest {
         restorable.claimBucket();
         produceRecords(10);
         awaitCollection();
-        restorable.getBucket().setStopped(true);
+        long abandonedOffset = expectedValues.lastKey();
 
-        restorable.restoreBackup(backup);
-        restorable.forceElection(false);
-        restorable.getBucket().setStopped(false);
-        restorable.awaitHealth();
+        restoreBackup(backup);
         produceRecords(10);
 
+        assertThat(expectedValues.higherKey(abandonedOffset))
+                .isGreaterThan(abandonedOffset + OffsetGap.OFFSET_INCREMENT);
         assertBothTiersHaveExpectedRecords();
     }
 

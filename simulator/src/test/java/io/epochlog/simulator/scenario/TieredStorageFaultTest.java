@@ -342,7 +342,10 @@ final class TieredStorageFaultTest {
         tiered.produceBatches(10);
         tiered.awaitDrops(A, B, C);
         tiered.bucket.setStopped(true);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
         scenario.cluster.restoreControllers(Map.of());
+        List.of(A, B, C).forEach(scenario.cluster::startNode);
+        scenario.runForMs(500);
         scenario.waitUntil(scenario.cluster.startRecovery(101, Set.of(), 10_000)::isDone);
         scenario.cluster.endRecovery();
         scenario.runForMs(5_000);
