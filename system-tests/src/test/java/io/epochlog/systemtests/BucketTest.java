@@ -143,7 +143,8 @@ class BucketTest {
                 () -> fixture.runCommandInJvm("cluster", "health").output().contains("cluster claim-bucket"));
         assertThat(clients.readTopic(topic)).isEqualTo(records);
         records.addAll(clients.produceRecords(topic, 1_000));
-        assertThat(listLocalStart(clients, partition)).isEqualTo(2_000);
+        assertThat(listLocalStart(clients, partition))
+                .isEqualTo(records.get(2_000).offset());
 
         fixture.runCommandInJvm("cluster", "claim-bucket").assertSuccess();
         assertThat(records.get(2_000).offset()).isGreaterThanOrEqualTo(2_000 + OffsetGap.OFFSET_INCREMENT);

@@ -2,6 +2,7 @@ package io.epochlog.tiering;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochlog.tiering.common.TaskLimiter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,7 @@
 package io.epochlog.tiering;
 
+import io.epochlog.tiering.common.Futures;
+import io.epochlog.tiering.common.TaskLimiter;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexPage;
 import io.epochlog.tiering.format.ObjectRange;

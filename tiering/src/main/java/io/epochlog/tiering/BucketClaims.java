@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.tiering.common.ClaimConflictException;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.BucketClaim;
 import io.epochlog.tiering.format.TieringException;
 import java.util.List;

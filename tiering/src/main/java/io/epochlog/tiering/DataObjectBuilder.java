@@ -5,6 +5,8 @@ import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.GapBatches;
 import io.epochlog.storage.transaction.TransactionRange;
+import io.epochlog.tiering.common.Futures;
+import io.epochlog.tiering.common.LocalBlock;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;

@@ -3,6 +3,7 @@ package io.epochlog.tiering;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.metadata.RemotePointer;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.AttemptId;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexRoot;

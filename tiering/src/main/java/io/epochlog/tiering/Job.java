@@ -1,5 +1,7 @@
 package io.epochlog.tiering;
 
+import io.epochlog.tiering.common.ClaimConflictException;
+import io.epochlog.tiering.common.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

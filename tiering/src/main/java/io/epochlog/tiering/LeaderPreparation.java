@@ -9,6 +9,7 @@ import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.snapshot.LogSnapshot;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexRoot;
 import io.epochlog.tiering.format.ObjectNames;
 import io.epochlog.tiering.format.ObjectRange;

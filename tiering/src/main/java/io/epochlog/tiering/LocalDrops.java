@@ -6,6 +6,7 @@ import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexRoot;
 import io.epochlog.tiering.format.ObjectNames;
@@ -50,10 +51,12 @@ record LocalDrops(TieringContext context, PartitionLeader leader, ObjectChecks c
         return checks.checkState(root)
                 .thenCompose(intact -> intact
                         ? checks.checkObjectAt(root, offset, (_, _) -> Futures.createCompleted())
-                                .thenCompose(result -> result.intact()
-                                        ? completedFuture(dropObject(result.entry()))
-                                        : replaceEntry(durable, result.entry()))
+                                .thenCompose(result -> applyCheck(durable, result))
                         : rewriteRoot(durable, durable));
+    }
+
+    private CompletableFuture<Boolean> applyCheck(RemotePointer durable, ObjectChecks.Result result) {
+        return result.intact() ? completedFuture(dropObject(result.entry())) : replaceEntry(durable, result.entry());
     }
 
     /**

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.transaction.TransactionRange;
+import io.epochlog.tiering.common.Futures;
+import io.epochlog.tiering.common.LocalBlock;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexRoot;
 import io.epochlog.tiering.format.TieringException;

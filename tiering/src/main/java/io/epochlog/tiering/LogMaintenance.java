@@ -8,6 +8,7 @@ import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.Search;
 import io.epochlog.tiering.BucketClaims.Access;
+import io.epochlog.tiering.common.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

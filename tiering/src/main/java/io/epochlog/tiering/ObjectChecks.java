@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.runtime.objectstore.ObjectStoreException;
+import io.epochlog.tiering.common.ChecksumException;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexPage;
 import io.epochlog.tiering.format.IndexRoot;
@@ -13,8 +15,8 @@ import io.epochlog.tiering.format.ObjectNames;
 import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
 record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReader reader) {
     private static final Logger LOG = LoggerFactory.getLogger(ObjectChecks.class);
 
-    /** An object counts as damaged once this many reads have failed their checksums. */
+    /** An object counts as damaged once this many reads have failed their checksums. As many failed requests end a check, which can be long. */
     private static final int MAX_READ_COUNT = 3;
 
     /** {@code entry} is a data object, or a lost page above one. */
@@ -39,12 +41,13 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
     }
 
     CompletableFuture<Boolean> checkRoot(ObjectRange range) {
-        return checkIndexObject(range, context.roots, IndexRoot.FORMAT);
+        return readIndexObject(range, context.roots, IndexRoot.FORMAT).thenApply(Optional::isPresent);
     }
 
     /** The parts of a producer file can be large, so only their sizes are checked. */
     CompletableFuture<Boolean> checkState(IndexRoot root) {
-        CompletableFuture<Boolean> intact = checkSmallObject(root.state().getFirst());
+        CompletableFuture<Boolean> intact =
+                readLastRange(root.state().getFirst()).thenApply(Optional::isPresent);
         for (ObjectRange part : root.state().subList(1, root.state().size())) {
             intact = intact.thenCompose(
                     previous -> previous ? objects.hasObjectEndingWith(part) : completedFuture(false));
@@ -60,11 +63,9 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
         }
         return entry.level() == IndexEntry.OBJECT_LEVEL
                 ? completedFuture(entry)
-                : checkIndexObject(entry.range(), context.pages, IndexPage.FORMAT)
-                        .thenCompose(intact -> intact
-                                ? objects.loadChildren(entry)
-                                        .thenCompose(children -> findObjectOrLostPage(children, offset))
-                                : completedFuture(entry));
+                : readIndexObject(entry.range(), context.pages, IndexPage.FORMAT)
+                        .thenCompose(page -> page.map(intact -> findObjectOrLostPage(intact.entries(), offset))
+                                .orElseGet(() -> completedFuture(entry)));
     }
 
     /** Checks the data object that contains {@code offset}, and the pages above it. {@code visitor} can get a block more than once. */
@@ -72,32 +73,32 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
         return findObjectOrLostPage(root.entries(), offset)
                 .thenCompose(entry -> entry.level() > IndexEntry.OBJECT_LEVEL
                         ? completedFuture(new Result(entry, false))
-                        : checkObject(entry.range(), () -> reader.visitBlocks(objects, entry, visitor), MAX_READ_COUNT)
-                                .thenApply(intact -> new Result(entry, intact)));
+                        : readUnlessLost(
+                                        entry.range(),
+                                        () -> reader.visitBlocks(objects, entry, visitor)
+                                                .thenApply(_ -> entry),
+                                        1,
+                                        1)
+                                .thenApply(intact -> new Result(entry, intact.isPresent())));
     }
 
     /** Returns the blocks of a result of {@link #findObjectOrLostPage}, and none if their index is lost. */
     CompletableFuture<List<IndexEntry>> listBlocks(IndexEntry entry) {
-        List<IndexEntry> blocks = new ArrayList<>();
         return entry.level() > IndexEntry.OBJECT_LEVEL
-                ? completedFuture(blocks)
-                : checkObject(
-                                entry.range(),
-                                () -> objects.readRange(entry.range())
-                                        .thenAccept(page -> blocks.addAll(IndexPage.FORMAT
-                                                .decodeValue(page)
-                                                .entries())),
-                                MAX_READ_COUNT)
-                        .thenApply(_ -> blocks);
+                ? completedFuture(List.of())
+                : readLastRange(entry.range())
+                        .thenApply(page -> page.map(IndexPage.FORMAT::decodeValue)
+                                .map(IndexPage::entries)
+                                .orElse(List.of()));
     }
 
-    private <T> CompletableFuture<Boolean> checkIndexObject(
+    private <T> CompletableFuture<Optional<T>> readIndexObject(
             ObjectRange range, ObjectCache<T> cache, ObjectFormat<T> format) {
-        return checkSmallObject(range).thenCompose(intact -> {
-            T cached = intact ? null : cache.findValue(objects.createKey(range));
+        return readLastRange(range).thenCompose(stored -> {
+            T cached = stored.isPresent() ? null : cache.findValue(objects.createKey(range));
             ByteBuffer content = cached == null ? null : format.encodeValue(cached);
             if (content == null || !range.matchesBytes(content)) {
-                return completedFuture(intact);
+                return completedFuture(stored.map(format::decodeValue));
             }
             LOG.warn(
                     "The bucket has lost object={} of partition={}; storing its cached copy",
@@ -105,29 +106,35 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
                     objects.getPartitionId());
             return objects.putObject(range.name(), List.of(content))
                     .thenCompose(_ -> objects.readRange(range))
-                    .thenApply(_ -> {
+                    .thenApply(bytes -> {
                         context.metrics.replacedObjects.increment();
-                        return true;
+                        return Optional.of(format.decodeValue(bytes));
                     });
         });
     }
 
-    private CompletableFuture<Boolean> checkSmallObject(ObjectRange range) {
-        return checkObject(range, () -> objects.readRange(range).thenAccept(_ -> {}), MAX_READ_COUNT);
+    /** {@code range} ends its object. The result is empty if that is lost. */
+    private CompletableFuture<Optional<ByteBuffer>> readLastRange(ObjectRange range) {
+        return readUnlessLost(range, () -> objects.readRange(range), 1, 1);
     }
 
-    /** {@code read} verifies the object that ends with {@code lastRange}. */
-    private CompletableFuture<Boolean> checkObject(
-            ObjectRange lastRange, Supplier<CompletableFuture<Void>> read, int readCount) {
-        return read.get().thenApply(_ -> true).exceptionallyCompose(failure -> {
+    /** {@code read} verifies the object that ends with {@code lastRange}. The counts include this read, should it fail in their way. */
+    private <T> CompletableFuture<Optional<T>> readUnlessLost(
+            ObjectRange lastRange, Supplier<CompletableFuture<T>> read, int mismatchCount, int failureCount) {
+        return read.get().thenApply(Optional::of).exceptionallyCompose(failure -> {
             Throwable cause = Futures.unwrapFailure(failure);
             if (cause instanceof ChecksumException) {
-                return readCount == 1 ? completedFuture(false) : checkObject(lastRange, read, readCount - 1);
+                return mismatchCount < MAX_READ_COUNT
+                        ? readUnlessLost(lastRange, read, mismatchCount + 1, failureCount)
+                        : completedFuture(Optional.empty());
             }
-            return cause instanceof ObjectStoreException
-                    ? objects.hasObjectEndingWith(lastRange)
-                            .thenCompose(present -> present ? failedFuture(cause) : completedFuture(false))
-                    : failedFuture(cause);
+            if (!(cause instanceof ObjectStoreException)) {
+                return failedFuture(cause);
+            }
+            return failureCount < MAX_READ_COUNT
+                    ? readUnlessLost(lastRange, read, mismatchCount, failureCount + 1)
+                    : objects.hasObjectEndingWith(lastRange)
+                            .thenCompose(present -> present ? failedFuture(cause) : completedFuture(Optional.empty()));
         });
     }
 }

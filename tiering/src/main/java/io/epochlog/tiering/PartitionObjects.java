@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.RemotePointer;
+import io.epochlog.tiering.common.ChecksumException;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexPage;
 import io.epochlog.tiering.format.IndexRoot;

@@ -8,6 +8,7 @@ import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.tiering.BucketClaims.Access;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexRoot;
 import io.epochlog.tiering.format.ObjectNames;

@@ -8,6 +8,7 @@ import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.RecordCursor;
 import io.epochlog.storage.record.RecordFormatException;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.TieringException;
 import java.nio.ByteBuffer;

@@ -15,6 +15,8 @@ import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
+import io.epochlog.tiering.common.Futures;
+import io.epochlog.tiering.common.TaskLimiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

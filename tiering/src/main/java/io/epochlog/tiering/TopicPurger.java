@@ -3,6 +3,7 @@ package io.epochlog.tiering;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
+import io.epochlog.tiering.common.Futures;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;

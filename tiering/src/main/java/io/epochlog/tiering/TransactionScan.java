@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.TransactionBatches;
+import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexRoot;
 import java.nio.ByteBuffer;
 import java.util.HashSet;

@@ -10,6 +10,7 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.storage.transaction.TransactionRange;
+import io.epochlog.tiering.common.TaskLimiter;
 import io.epochlog.tiering.format.AttemptId;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexRoot;

@@ -5,6 +5,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.RemoteStorage.Preparation;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.tiering.common.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

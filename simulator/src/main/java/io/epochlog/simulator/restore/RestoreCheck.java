@@ -285,6 +285,9 @@ public final class RestoreCheck {
         }
         recordWrite(client.produceRecords(1));
         restorable.claimBucket();
+        if (restorable.getState().lastForcedEpoch() >= 0) {
+            client.abortOpenTransactions();
+        }
         changeSettings(-2);
         awaitOrPurge(false);
         long startOffset = hasLostObjects || hasPurged

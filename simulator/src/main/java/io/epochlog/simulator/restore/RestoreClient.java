@@ -4,6 +4,7 @@ import io.epochlog.simulator.check.PromiseViolation;
 import io.epochlog.simulator.client.BlockingClient;
 import io.epochlog.simulator.client.ReadCommittedActor;
 import io.epochlog.simulator.client.TransactionRequests;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -56,6 +57,21 @@ public final class RestoreClient {
     /** Ends the previous transaction of {@code transactionalId}. */
     public Producer initProducer(String transactionalId, int protocolVersion) {
         return new Producer(transactionalId, protocolVersion);
+    }
+
+    /** Runs {@code transaction abort} until no transaction is open, as an operator does for those whose outcome is unknown. */
+    public void abortOpenTransactions() {
+        restorable.waitUntil("the end of all transactions", () -> {
+            List<TransactionRange> ranges =
+                    restorable.getLeaderLog().getTransactions().listOpenTransactions();
+            for (TransactionRange open : ranges) {
+                TransactionRequests requests = TransactionRequests.createUninitialized(
+                                "", "", RestorableCluster.TOPIC_NAME)
+                        .withIdentity(open.producerId(), (short) open.producerEpoch());
+                var _ = client.callBroker(restorable.findLeaderId(), requests.createMarker(0, false), 1);
+            }
+            return ranges.isEmpty();
+        });
     }
 
     /** Returns the values by offset from {@code startOffset} to the high watermark, or with {@code readsCommitted} to the stable offset. */

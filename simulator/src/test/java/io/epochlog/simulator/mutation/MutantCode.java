@@ -45,10 +45,6 @@ public final class MutantCode {
         return completedFuture(null);
     }
 
-    public static CompletableFuture<Boolean> reportIntact(Object checks, Object range) {
-        return completedFuture(true);
-    }
-
     public static CompletableFuture<Void> skipDurability(Object commits, Object pointer) {
         return completedFuture(null);
     }

@@ -379,8 +379,7 @@ enum Mutation {
             "a part of", Patch.overrideResult("tiering.TransactionScan#findProblem -> containsAll", true)),
     S19_MARKER_IS_NOT_SUPERSEDED(
             "the uploads", Patch.redirectCall("tiering.PointerAdoption#supersedeMarker -> rewriteRoot", "skipCall")),
-    S19_CHECKS_TRUST_CACHED_INDEX(
-            Patch.redirectCall("tiering.ObjectChecks#checkIndexObject -> checkSmallObject", "reportIntact")),
+    S19_DROP_IGNORES_LOST_OBJECT(Patch.overrideResult("tiering.LocalDrops#applyCheck -> intact", true)),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
             "kafka.fetch.FetchCursor#takeRemoteRecords -> listAborts",
             (code, _) -> code.pop2()

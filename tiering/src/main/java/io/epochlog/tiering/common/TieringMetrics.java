@@ -1,19 +1,19 @@
-package io.epochlog.tiering;
+package io.epochlog.tiering.common;
 
 import io.epochlog.runtime.Metrics;
 
 /** The counters of tiered storage. */
-final class TieringMetrics {
-    final Metrics.Counter uploadedBytes;
-    final Metrics.Counter readBytes;
-    final Metrics.Counter failures;
-    final Metrics.Counter localDrops;
-    final Metrics.Counter deletedObjects;
-    final Metrics.Counter replacedObjects;
-    final Metrics.Counter adoptedPointers;
-    final Metrics.Counter stateDownloads;
+public final class TieringMetrics {
+    public final Metrics.Counter uploadedBytes;
+    public final Metrics.Counter readBytes;
+    public final Metrics.Counter failures;
+    public final Metrics.Counter localDrops;
+    public final Metrics.Counter deletedObjects;
+    public final Metrics.Counter replacedObjects;
+    public final Metrics.Counter adoptedPointers;
+    public final Metrics.Counter stateDownloads;
 
-    TieringMetrics(Metrics metrics) {
+    public TieringMetrics(Metrics metrics) {
         uploadedBytes = metrics.createCounter("tiering_uploaded_bytes_total", "Bytes stored in the bucket.");
         readBytes = metrics.createCounter(
                 "tiering_read_bytes_total", "Bytes of records read from the bucket for consumers.");

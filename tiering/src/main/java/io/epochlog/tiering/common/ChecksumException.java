@@ -1,10 +1,10 @@
-package io.epochlog.tiering;
+package io.epochlog.tiering.common;
 
 import io.epochlog.tiering.format.TieringException;
 
 /** A response of the bucket fails its checksum. Either the object or only that response is damaged. */
-final class ChecksumException extends TieringException {
-    ChecksumException(String message) {
+public final class ChecksumException extends TieringException {
+    public ChecksumException(String message) {
         super(message);
     }
 }

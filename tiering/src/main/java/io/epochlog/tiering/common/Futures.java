@@ -1,4 +1,4 @@
-package io.epochlog.tiering;
+package io.epochlog.tiering.common;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,19 +9,19 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /** Sequential composition of futures. */
-final class Futures {
+public final class Futures {
     private Futures() {}
 
-    static CompletableFuture<Void> createCompleted() {
+    public static CompletableFuture<Void> createCompleted() {
         return completedFuture(null);
     }
 
-    static Throwable unwrapFailure(Throwable failure) {
+    public static Throwable unwrapFailure(Throwable failure) {
         return failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
     }
 
     /** Runs {@code step} for each element after the previous one has succeeded. */
-    static <T> CompletableFuture<Void> runInOrder(List<T> elements, Function<T, CompletableFuture<Void>> step) {
+    public static <T> CompletableFuture<Void> runInOrder(List<T> elements, Function<T, CompletableFuture<Void>> step) {
         CompletableFuture<Void> result = createCompleted();
         for (T element : elements) {
             result = result.thenCompose(_ -> step.apply(element));

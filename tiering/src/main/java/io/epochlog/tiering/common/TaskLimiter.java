@@ -1,4 +1,4 @@
-package io.epochlog.tiering;
+package io.epochlog.tiering.common;
 
 import io.epochlog.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -7,17 +7,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs a bounded number of asynchronous tasks at once, and the others in FIFO order. Confined to the state thread. */
-final class TaskLimiter {
+public final class TaskLimiter {
     private final EventLoop loop;
     private final Deque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
     private int freeCount;
 
-    TaskLimiter(EventLoop loop, int maxTaskCount) {
+    public TaskLimiter(EventLoop loop, int maxTaskCount) {
         this.loop = loop;
         freeCount = maxTaskCount;
     }
 
-    <T> CompletableFuture<T> runTask(Supplier<CompletableFuture<T>> task) {
+    public <T> CompletableFuture<T> runTask(Supplier<CompletableFuture<T>> task) {
         CompletableFuture<Void> permit = new CompletableFuture<>();
         waiters.add(permit);
         grantPermits();

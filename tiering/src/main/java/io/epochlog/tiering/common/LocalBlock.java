@@ -1,4 +1,4 @@
-package io.epochlog.tiering;
+package io.epochlog.tiering.common;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Consecutive batches of a local log, in the buffers of their reads. {@link #moveTo} or {@link #releaseAndCompare} releases those. */
-final class LocalBlock {
+public final class LocalBlock {
     private final PartitionLog log;
     private final long endOffset;
     private final int maxBytes;
@@ -28,21 +28,21 @@ final class LocalBlock {
     }
 
     /** Reads from the batch that contains {@code offset} up to {@code endOffset} or {@code maxBytes}, but at least one batch. */
-    static CompletableFuture<LocalBlock> readFrom(PartitionLog log, long offset, long endOffset, int maxBytes) {
+    public static CompletableFuture<LocalBlock> readFrom(PartitionLog log, long offset, long endOffset, int maxBytes) {
         return new LocalBlock(log, endOffset, maxBytes).readNext(offset);
     }
 
-    int getSizeBytes() {
+    public int getSizeBytes() {
         return sizeBytes;
     }
 
     /** Returns the leader's stamp on the last batch. */
-    long getStampMs() {
+    public long getStampMs() {
         return reads.getLast().appendTimes().getLast().timeMs();
     }
 
     /** Appends the batches to {@code target}, and returns that part of it. */
-    ByteBuffer moveTo(ByteBuffer target) {
+    public ByteBuffer moveTo(ByteBuffer target) {
         ByteBuffer batches = target.slice(target.position(), sizeBytes);
         for (ReadResult.Batches read : reads) {
             target.put(read.batches().duplicate());
@@ -52,7 +52,7 @@ final class LocalBlock {
     }
 
     /** Returns whether the batches equal {@code expected}, which fill their buffer. */
-    boolean releaseAndCompare(ByteBuffer expected) {
+    public boolean releaseAndCompare(ByteBuffer expected) {
         boolean equal = expected.limit() == sizeBytes;
         int position = 0;
         for (ReadResult.Batches read : reads) {

@@ -1,8 +1,8 @@
-package io.epochlog.tiering;
+package io.epochlog.tiering.common;
 
 /** S18: a step waits for the claims of another activation to end. That is no failure, and {@link BucketClaims} reports it if it lasts. */
-final class ClaimConflictException extends RuntimeException {
-    ClaimConflictException() {
+public final class ClaimConflictException extends RuntimeException {
+    public ClaimConflictException() {
         super("the bucket has claims of a previous controller, or of another copy of this cluster", null, false, false);
     }
 }
