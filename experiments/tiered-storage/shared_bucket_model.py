@@ -75,6 +75,7 @@ class History(MarkerModel):
     def begin_upload(self, replica):
         if replica.is_leader() and replica.led_epoch not in self.checked_epochs:
             newest = max(self.markers)
+            # This model has no pointer to a prefix of a root. The product supersedes such a marker once it has adopted that prefix (S19).
             if not self.is_writer or (newest > self.image.latest and not self.matches_log(newest, replica.log)
                                       and self.variant != "diverged_marker_is_ignored"):
                 return

@@ -35,7 +35,8 @@ final class ClusterClaimBucketCommand implements Runnable {
                     claimBucket(cluster, this::waitForSilence);
                     return Map.of("claimed", true);
                 }),
-                () -> "This cluster is the only user of its bucket.");
+                () ->
+                        "This cluster is the only user of its bucket. It now deletes the objects that only another copy needs, including that copy's own uploads.");
     }
 
     /** {@code sleeper} waits for the given milliseconds. */

@@ -152,7 +152,7 @@ final class QuarantineListCommand implements Callable<Integer> {
                 entries.add(new PartitionEntry(
                         topic.name(),
                         index,
-                        quarantine.getGaps().gaps(),
+                        quarantine.getGaps().listWithoutRestores(),
                         quarantine.listRanges(),
                         quarantine.getFileLocations(),
                         new ArrayList<>()));

@@ -39,6 +39,7 @@ public final class CommittedLog {
     private final CompactionChecker compaction;
     private long endOffset;
     private int forcedEpoch = -1;
+    private boolean hasRestoreGap;
     private long highestLogStartOffset;
     private long highestDeletedOffset;
     private long deletedOffset;
@@ -126,6 +127,15 @@ public final class CommittedLog {
 
     public int getForcedEpoch() {
         return forcedEpoch;
+    }
+
+    /** Returns whether a forced election or a restore gap can have left offsets unused. A restore gap voids no record. */
+    public boolean mayHaveGaps() {
+        return forcedEpoch >= 0 || hasRestoreGap;
+    }
+
+    void recordRestoreGap() {
+        hasRestoreGap = true;
     }
 
     /** Returns whether the promises cover what a replica says in {@code epoch}: no forced election has voided it. */

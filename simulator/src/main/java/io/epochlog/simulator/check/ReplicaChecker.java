@@ -383,6 +383,9 @@ public final class ReplicaChecker {
 
         private void checkLeader(PartitionLeader leader) {
             int forcedEpoch = Objects.requireNonNull(state).lastForcedEpoch();
+            if (state.getGaps().findLastRestoreEpoch() >= 0) {
+                committed.recordRestoreGap();
+            }
             if (forcedEpoch > committed.getForcedEpoch()) {
                 committed.applyForcedElection(forcedEpoch, log);
                 bucketChecker.checkForcedElection(log.getPartitionId(), getShardImage());

@@ -261,15 +261,15 @@ public final class ConsumerActor extends ClientActor {
         return -1;
     }
 
-    /** Returns whether the range is empty, or a forced election can have left it without records. */
+    /** Returns whether the range is empty, or a forced election or a restore gap can have left it without records. */
     private boolean isGap(long startOffset, long endOffset) {
         return startOffset >= endOffset
-                || (committed.getForcedEpoch() >= 0 && !committed.hasRecordsBetween(startOffset, endOffset));
+                || (committed.mayHaveGaps() && !committed.hasRecordsBetween(startOffset, endOffset));
     }
 
     /** Also covers a record that becomes known, or is appended, after the consumer has passed its offset. */
     private void checkNoRecordIsMissed() {
-        if (committed.getForcedEpoch() >= 0 && !consumedEpochs.isEmpty()) {
+        if (committed.mayHaveGaps() && !consumedEpochs.isEmpty()) {
             committed
                     .streamLiveOffsets(consumedEpochs.firstKey(), position)
                     .filter(offset -> !consumedEpochs.containsKey(offset))

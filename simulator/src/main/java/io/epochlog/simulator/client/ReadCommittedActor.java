@@ -49,8 +49,7 @@ public final class ReadCommittedActor extends ClientActor {
     @Override
     public boolean isDone() {
         return position >= committed.getEndOffset()
-                || (committed.getForcedEpoch() >= 0
-                        && !committed.hasRecordsBetween(position, committed.getEndOffset()));
+                || (committed.mayHaveGaps() && !committed.hasRecordsBetween(position, committed.getEndOffset()));
     }
 
     @Override

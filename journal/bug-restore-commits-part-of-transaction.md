@@ -1,0 +1,14 @@
+# A restore made a part of a transaction visible
+
+**Found by** an independent tester (a model): `operator/restore-commits-part-of-tiered-transaction`.
+
+**Symptom.** `read_committed` returned the debit without the credit.
+
+**Cause.** An upload ends at the stable offset or at an object's size, and both can be inside a committed transaction. The finding blamed `Participant`, which takes no part: the uploaded state lists no open transaction at all, because
+the log already had the marker when the state was exported. The first fix read that list, and its test failed.
+
+**Fix.** `TransactionScan` reads the uploads after the log's end. If a transaction that was not aborted is open at their end, or any is open in the log, the leader waits for the operator. A serving leader adopts nothing above its stable offset.
+
+**Test.** `RestoredHistoryTest.restoreCommitsNoPartOfTransaction` and `adoptedPrefixEndsBeforeOpenTransaction`. The mutation `S19_PART_OF_TRANSACTION_IS_INSTALLED`.
+
+**Cost.** A restored partition reads all uploads since the backup before it serves. No time window bounds the scan, since a coordinator's failover restarts a transaction's timeout. Installed uploads are still not atomic across partitions.
