@@ -147,7 +147,7 @@ public final class KafkaListener {
         }
     }
 
-    private long sumBufferedBytes() {
+    long sumBufferedBytes() {
         return clientLoops.stream().mapToLong(ClientLoop::getBufferedBytes).sum();
     }
 

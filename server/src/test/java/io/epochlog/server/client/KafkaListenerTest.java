@@ -55,6 +55,7 @@ class KafkaListenerTest {
     private final Set<SocketAddress> trackedAddresses = ConcurrentHashMap.newKeySet();
     private final IoLoop stateLoop;
     private final List<IoLoop> networkLoops;
+    private KafkaListener listener;
     private int port;
 
     KafkaListenerTest(Transport transport, int networkThreadCount) {
@@ -438,10 +439,10 @@ class KafkaListenerTest {
         assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("admitted", "suspended");
         connect()
                 .getOutputStream()
-                .write(ByteBuffer.allocate(MIB / 2).putInt(MIB).array());
-        // Each round trip takes at least one poll, in which the broker also reads that incomplete request.
+                .write(ByteBuffer.allocate(3 * MIB / 4).putInt(MIB).array());
+        // Suspensions end above a third of the limit of 2 MiB.
         Socket other = connect();
-        for (int count = 0; count < 200; count++) {
+        while (listener.sumBufferedBytes() <= 2 * MIB / 3) {
             assertAnswers(other);
         }
 
@@ -464,7 +465,7 @@ class KafkaListenerTest {
     }
 
     private void startListener(ClientLimits limits) {
-        KafkaListener listener = new KafkaListener(
+        listener = new KafkaListener(
                 stateLoop, networkLoops, limits, new PrometheusMetrics(0), link -> new EchoSession(link, events::add));
         listener.setConnectionTracker(channel -> {
             SocketAddress address = channel.remoteAddress();
