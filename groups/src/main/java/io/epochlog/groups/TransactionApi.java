@@ -39,6 +39,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
@@ -239,11 +240,13 @@ final class TransactionApi implements TransactionService {
             Client client,
             Consumer<Errors> callback) {
         RequestSender sender = client.getSource().getSender();
+        boolean neverRepeated =
+                client.getContext().header.apiKey() == ApiKeys.ADD_OFFSETS_TO_TXN && client.neverRepeatsRequest();
         submitOperation(
                 id,
                 client,
                 (coordinator, order) -> {
-                    order.checkAndRecordAddition(sender, claimed, coordinator.hasOngoingTransaction(id));
+                    order.checkAndRecordAddition(sender, claimed, coordinator.hasOngoingTransaction(id), neverRepeated);
                     coordinator.addPartitions(id, claimed, partitionIds);
                     return Errors.NONE;
                 },
@@ -267,7 +270,7 @@ final class TransactionApi implements TransactionService {
             return;
         }
         RequestSender sender = client.getSource().getSender();
-        boolean abandonsEpoch = client.abandonsEpochAfterFailedEnd();
+        boolean abandonsEpoch = client.neverRepeatsRequest();
         submitOperation(
                 id,
                 client,

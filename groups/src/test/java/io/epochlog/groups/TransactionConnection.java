@@ -17,7 +17,7 @@ record TransactionConnection(RequestContext context, CompletableFuture<ApiMessag
         return FakeRequestSource.NEVER_LATE;
     }
 
-    public boolean abandonsEpochAfterFailedEnd() {
+    public boolean neverRepeatsRequest() {
         return false;
     }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the transaction coordinator's APIs and InitProducerId, and delegates them. */
 record TransactionHandler(TransactionService transactions, InitProducerIdHandler producerIds, OffsetCommitStalls stalls)
         implements RequestDecoder {
-    private static final int KAFKA_PYTHON_OFFSET_COMMIT_VERSION = 2;
+    /** Of EndTxn and AddOffsetsToTxn. */
+    private static final int KAFKAJS_VERSION = 1;
 
     @Override
     public Consumer<Exchange> decodeBody(RequestHeaderData header, ByteBuffer body) {
@@ -64,7 +65,7 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
     }
 
     private record ExchangeClient(
-            Exchange exchange, OrderedRequest source, RequestContext context, InitProducerIdHandler producerIds)
+            Exchange exchange, RequestSource source, RequestContext context, InitProducerIdHandler producerIds)
             implements TransactionService.Client {
         @Override
         public RequestContext getContext() {
@@ -77,14 +78,14 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
         }
 
         @Override
-        public boolean abandonsEpochAfterFailedEnd() {
-            return source.failsAfterDisconnect();
+        public boolean neverRepeatsRequest() {
+            return exchange.getVersion() == KAFKAJS_VERSION
+                    && exchange.getSession().getProfile().hasBehavior(ClientBehavior.NEVER_REPEATS_END);
         }
 
         @Override
         public boolean mayAbandonOffsetCommit() {
-            return exchange.getVersion() != KAFKA_PYTHON_OFFSET_COMMIT_VERSION
-                    || !exchange.getSession().getProfile().hasBehavior(ClientBehavior.NEVER_ABANDONS_OFFSET_COMMIT);
+            return !exchange.getSession().getProfile().hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT);
         }
 
         @Override

@@ -33,8 +33,8 @@ public interface TransactionService {
 
         RequestSource getSource();
 
-        /** Returns whether the client never repeats this EndTxn, and after a failure continues only in a new producer epoch. */
-        boolean abandonsEpochAfterFailedEnd();
+        /** Returns whether the client never repeats this EndTxn or AddOffsetsToTxn. After a failed EndTxn it continues only in a new producer epoch. */
+        boolean neverRepeatsRequest();
 
         /** Returns whether the client can give up on this TxnOffsetCommit, abort, and continue in the same producer epoch. */
         boolean mayAbandonOffsetCommit();

@@ -115,10 +115,16 @@ public final class CoordinatorOrder {
         order.recordChange(sender, createKey(Kind.GROUP_DELETION, groupId));
     }
 
-    /** For AddPartitionsToTxn and AddOffsetsToTxn. A late one only adds a needless marker to an ongoing transaction. */
-    public void checkAndRecordAddition(RequestSender sender, ProducerIdentity producer, boolean transactionOngoing) {
+    /**
+     * For AddPartitionsToTxn and AddOffsetsToTxn. A late one only adds a needless marker to an ongoing transaction.
+     *
+     * @param neverRepeated whether a refusal fails the client's call. After a failover such a request is accepted, since a late one
+     *     begins at worst an empty transaction, whose timeout fences the producer
+     */
+    public void checkAndRecordAddition(
+            RequestSender sender, ProducerIdentity producer, boolean transactionOngoing, boolean neverRepeated) {
         OrderKey key = createBoundaryKey(producer);
-        if (order.mayBeLate(sender, key)) {
+        if (neverRepeated ? order.mayPrecedeChange(sender, key) : order.mayBeLate(sender, key)) {
             refuseIf(!transactionOngoing);
         } else {
             order.recordChange(sender, key);

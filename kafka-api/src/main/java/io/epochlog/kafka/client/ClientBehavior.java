@@ -44,16 +44,16 @@ public enum ClientBehavior {
     /** Sends one administrative request at a time. After a disconnect it discards the response, and does not reconnect. */
     SENDS_CHANGES_SYNCHRONOUSLY,
     /**
-     * Repeats some requests only after certain errors, and never an EndTxn. Recognized only together with the version of the
+     * Repeats some requests only after certain errors. Recognized only together with the version of the
      * request, since other clients send no name either.
      */
     MAY_FAIL_AFTER_DISCONNECT,
     /** Closes the connection of a request that has timed out, so a retry on the same connection follows a response. */
     DISCONNECTS_AFTER_TIMEOUT,
-    /** Drops its request after a disconnect from a transaction's coordinator, and then waits indefinitely. It has one in flight, and disconnects after a timeout. */
+    /** Drops its request after a disconnect from a transaction's coordinator, and then waits indefinitely. It has one in flight, disconnects after a timeout, and never aborts instead of repeating one. */
     HANGS_AFTER_DISCONNECT,
-    /** Sends TxnOffsetCommit version 2 until it succeeds or the producer fails, and cannot continue after its refusal. */
-    NEVER_ABANDONS_OFFSET_COMMIT,
+    /** In version 1, repeats neither EndTxn nor AddOffsetsToTxn, and leaves its producer epoch after a failed EndTxn. */
+    NEVER_REPEATS_END,
     /** Sends every open batch while {@code buffer.memory} is exhausted, and obeys {@code throttle_time_ms}. */
     SKIPS_LINGER_WITHOUT_BUFFERS,
     /** Can send a Produce request without batches while it waits for other responses, and takes nothing from its response. */

@@ -15,9 +15,9 @@ import static io.epochlog.kafka.client.ClientBehavior.MAY_FAIL_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_KEEP_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
-import static io.epochlog.kafka.client.ClientBehavior.NEVER_ABANDONS_OFFSET_COMMIT;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PIPELINES_CHANGES;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PROBES_VERSIONS;
+import static io.epochlog.kafka.client.ClientBehavior.NEVER_REPEATS_END;
 import static io.epochlog.kafka.client.ClientBehavior.OVERLOOKS_REFUSED_CHANGES;
 import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
@@ -100,12 +100,17 @@ public final class ClientProfile {
                             .or(matchName("")
                                     .and(matchClientId("sarama|aiokafka-.*").or(Client::resemblesAiokafka))),
                     OVERLOOKS_REFUSED_CHANGES),
-            new Rule(matchName("|kafka-python").and(matchClientId("sarama").negate()), NEVER_ABANDONS_OFFSET_COMMIT),
             // KafkaJS.
             new Rule(
                     matchName("")
                             .and(matchClientId("sarama|kafka-python.*|aiokafka-.*|producer-\\d+|.*-StreamThread-.*")
                                     .negate())
+                            .and(client -> !client.resemblesKafkaPython()),
+                    NEVER_REPEATS_END),
+            // The errors that KafkaJS needs do other clients no harm, so its client ID is irrelevant.
+            new Rule(
+                    matchName("")
+                            .and(matchClientId("kafka-python.*").negate())
                             .and(client -> !client.resemblesKafkaPython()),
                     MAY_FAIL_AFTER_DISCONNECT),
             new Rule(matchName("kafka-python|platformatic-kafka"), KEEPS_TIMESTAMPS),

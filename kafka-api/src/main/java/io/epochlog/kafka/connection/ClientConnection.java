@@ -22,6 +22,14 @@ public interface ClientConnection extends Prefetchable {
         return null;
     }
 
+    /**
+     * Returns by how much the client can have considered the connection established before the broker did. That is 0 unless the
+     * handshake's last packet was lost or delayed for longer than a second, which is below any request timeout.
+     */
+    default long getMaxHandshakeMs() {
+        return 0;
+    }
+
     /** Serializes {@code response} inside the call. */
     void send(ResponseFrame response);
 

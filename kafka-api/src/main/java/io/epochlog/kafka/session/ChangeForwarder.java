@@ -1,6 +1,7 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.LateRequestAnswer;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.metadata.control.ControllerError;

@@ -5,6 +5,7 @@ import io.epochlog.runtime.order.OrderKey;
 import io.epochlog.runtime.order.RequestSender;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's part of each {@link RequestOrigin} and {@link RequestSender}. Confined to the state thread. */
@@ -45,6 +46,12 @@ final class ChangeOrigin {
     /** Returns a time before which the client has sent none of the requests that arrive from now on. */
     long getEarliestSendNanos() {
         return earliestSendNanos;
+    }
+
+    /** For a client that can have sent its first request {@code delayMs} before the connection was accepted. */
+    void lowerBounds(long delayMs) {
+        earliestSendNanos -= TimeUnit.MILLISECONDS.toNanos(delayMs);
+        imageIndex = 0;
     }
 
     /** Notes a refusal, and returns false if too many are noted already. See {@link OrderedRequest}. */

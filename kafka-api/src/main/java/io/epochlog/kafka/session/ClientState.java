@@ -14,6 +14,7 @@ import io.epochlog.runtime.EventLoop;
 import java.net.InetAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,6 +206,12 @@ public abstract class ClientState implements ClientSession {
     void recordFirstRequest(Exchange exchange) {
         clientId = exchange.getClientId();
         profile = profile.withFirstRequest(exchange.getApiKey(), exchange.getCorrelationId(), clientId);
+        long handshakeMs = connection.getMaxHandshakeMs();
+        // A retransmitted request can itself complete the handshake. Clients await the response to ApiVersions.
+        if (handshakeMs > 0 && !exchange.hasApiKey(ApiKeys.API_VERSIONS)) {
+            changeOrigin.lowerBounds(handshakeMs);
+            lastAnsweredRequestMs -= handshakeMs;
+        }
     }
 
     /** Call for each request, in the order of the responses. */

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.session;
 
 import io.epochlog.groups.api.RequestSource;
+import io.epochlog.kafka.client.LateRequestAnswer;
 import io.epochlog.runtime.order.OrderKey;
 import io.epochlog.runtime.order.RequestOrder;
 import io.epochlog.runtime.order.RequestSender;
@@ -66,10 +67,5 @@ public final class OrderedRequest implements RequestSource {
             exchange.closeConnectionAfterCompletion(answer.sendsResponse());
         }
         return answer.error();
-    }
-
-    /** Returns whether the client does not repeat this request after a disconnect. */
-    public boolean failsAfterDisconnect() {
-        return LateRequestAnswer.failsAfterDisconnect(apiKey, exchange.getVersion(), session.getProfile());
     }
 }

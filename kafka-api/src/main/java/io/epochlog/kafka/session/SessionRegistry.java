@@ -1,5 +1,6 @@
 package io.epochlog.kafka.session;
 
+import io.epochlog.kafka.connection.AcceptClock;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.MemoryAccount;

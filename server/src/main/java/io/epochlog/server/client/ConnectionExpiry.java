@@ -30,6 +30,12 @@ final class ConnectionExpiry {
     /** The answer to the latest transmission can still be on its way. */
     private static final int MIN_UNANSWERED_COUNT = 2;
 
+    /** Linux repeats a SYN-ACK after this time, which doubles with each repetition. */
+    private static final long SYN_ACK_TIMEOUT_MS = 1_000;
+
+    /** Limits the shift. By default, Linux gives up after 5. */
+    private static final int MAX_SYN_ACK_RETRIES = 16;
+
     private static final int IPPROTO_TCP = 6;
     private static final List<KeepAliveOption> KEEPALIVE_OPTIONS = List.of(
             new KeepAliveOption(ExtendedSocketOptions.TCP_KEEPIDLE, 4, IDLE_SECONDS),
@@ -41,6 +47,7 @@ final class ConnectionExpiry {
     private static final int PROBES_OFFSET = 3;
     private static final int UNACKED_OFFSET = 24;
     private static final int LAST_ACK_RECV_OFFSET = 56;
+    private static final int TOTAL_RETRANS_OFFSET = 100;
     private static final int NOTSENT_BYTES_OFFSET = 144;
     private static final RawUnixChannelOption TCP_INFO =
             new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, 11, NOTSENT_BYTES_OFFSET + Integer.BYTES);
@@ -75,6 +82,28 @@ final class ConnectionExpiry {
         } catch (ChannelException _) {
             return OutputState.EXPIRED;
         }
+    }
+
+    /**
+     * Bounds the duration of a handshake whose SYN-ACK was repeated, and returns 0 for any other, or without TCP_INFO. Call before
+     * the first write. Costs a system call.
+     */
+    static long readMaxHandshakeMs(Channel channel) {
+        try {
+            ByteBuffer tcpInfo = channel.config().getOption(TCP_INFO);
+            return tcpInfo == null
+                    ? 0
+                    : computeMaxHandshakeMs(
+                            tcpInfo.order(ByteOrder.nativeOrder()).getInt(TOTAL_RETRANS_OFFSET));
+        } catch (ChannelException _) {
+            return computeMaxHandshakeMs(MAX_SYN_ACK_RETRIES);
+        }
+    }
+
+    /** The handshake has ended before the next repetition was due. The kernel's timer can be an eighth late. */
+    private static long computeMaxHandshakeMs(int retryCount) {
+        long nextRetryMs = SYN_ACK_TIMEOUT_MS * ((2L << Math.min(retryCount, MAX_SYN_ACK_RETRIES)) - 1);
+        return retryCount == 0 ? 0 : nextRetryMs + nextRetryMs / 8;
     }
 
     private static OutputState parseOutputState(ByteBuffer tcpInfo) {

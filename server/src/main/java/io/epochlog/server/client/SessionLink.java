@@ -33,6 +33,7 @@ final class SessionLink implements ClientConnection {
     private final @Nullable EventLoop acceptingLoop;
 
     private final ClientSocket socket;
+    private final long maxHandshakeMs;
 
     private volatile @Nullable String certificateSubject;
     private @Nullable ClientSession session;
@@ -53,6 +54,7 @@ final class SessionLink implements ClientConnection {
         this.shardFinder = shardFinder;
         acceptingLoop = null;
         this.closeHandler = () -> closeHandler.accept(this);
+        maxHandshakeMs = ConnectionExpiry.readMaxHandshakeMs(channel);
         socket = new ClientSocket(clientLoop, channel, this);
     }
 
@@ -64,6 +66,7 @@ final class SessionLink implements ClientConnection {
         closeHandler = previous.closeHandler;
         acceptingLoop = Objects.requireNonNullElse(previous.acceptingLoop, previous.clientLoop.getLoop());
         certificateSubject = previous.certificateSubject;
+        maxHandshakeMs = previous.maxHandshakeMs;
         socket = new ClientSocket(clientLoop, previous.socket, this);
     }
 
@@ -141,6 +144,11 @@ final class SessionLink implements ClientConnection {
         }
         closing = true;
         clientLoop.runOnNetworkLoop(socket::closeAfterResponses);
+    }
+
+    @Override
+    public long getMaxHandshakeMs() {
+        return maxHandshakeMs;
     }
 
     /** Also a socket that has closed meanwhile moves, so that the new session gets its requests and then the close. */

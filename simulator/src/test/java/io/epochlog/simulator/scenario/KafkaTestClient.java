@@ -50,6 +50,7 @@ final class KafkaTestClient extends TestClient {
     InetAddress address = InetAddress.getLoopbackAddress();
     String rack = "";
     int maxWaitMs = 50;
+    long maxHandshakeMs;
 
     KafkaTestClient(Simulation simulation, EventLoop loop, Function<ClientConnection, ClientSession> acceptor) {
         super(simulation, Scenario.TIMEOUT_MS, loop, acceptor, null);
@@ -59,6 +60,11 @@ final class KafkaTestClient extends TestClient {
     @Override
     public InetAddress getClientAddress() {
         return address;
+    }
+
+    @Override
+    public long getMaxHandshakeMs() {
+        return maxHandshakeMs;
     }
 
     /** Creates a batch whose records have the IDs that the promise checkers expect, and the timestamp 0. */

@@ -83,11 +83,13 @@ final class LateRequestScenarioTest {
     @CsvSource({
         "OFFSET_COMMIT, 8, scenario, , true",
         "INIT_PRODUCER_ID, 1, kafkajs, COORDINATOR_LOAD_IN_PROGRESS, true",
-        "INIT_PRODUCER_ID, 1, sarama, , true",
+        "INIT_PRODUCER_ID, 4, sarama, , true",
         "JOIN_GROUP, 5, kafkajs, NOT_COORDINATOR, true",
         "TXN_OFFSET_COMMIT, 1, kafkajs, UNKNOWN_TOPIC_OR_PARTITION, true",
-        "TXN_OFFSET_COMMIT, 2, sarama, , true",
-        "TXN_OFFSET_COMMIT, 2, billing, NONE, false",
+        "TXN_OFFSET_COMMIT, 1, producer-1, UNKNOWN_TOPIC_OR_PARTITION, true",
+        "TXN_OFFSET_COMMIT, 2, sarama, COORDINATOR_LOAD_IN_PROGRESS, true",
+        "TXN_OFFSET_COMMIT, 0, kafka-python-producer-1, NONE, false",
+        "TXN_OFFSET_COMMIT, 2, kafka-python-producer-1, NONE, false",
         "DELETE_GROUPS, 1, kafkajs, COORDINATOR_LOAD_IN_PROGRESS, true",
         "DELETE_GROUPS, 1, kafka-python-2.3.0, COORDINATOR_LOAD_IN_PROGRESS, false"
     })
@@ -190,6 +192,33 @@ final class LateRequestScenarioTest {
         producer.endTransaction(true);
 
         assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, offset=2", "true, offset=1"})
+    void firstRequestCountsAsOldAsItsSlowHandshakeUnlessApiVersionsPrecedesIt(
+            boolean negotiates, String expectedOffset) {
+        commitOffset(2);
+        scenario.runForMs(2_000);
+        KafkaTestClient client = producer.connectCoordinator();
+        client.maxHandshakeMs = 3_000;
+        if (negotiates) {
+            client.sendSoftwareName("librdkafka");
+        }
+
+        client.commitGroupOffset(1);
+
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo(expectedOffset);
+    }
+
+    @Test
+    void kafkaJsBeginsTransactionWithOffsetsOnConnectionThatIsOlderThanTheCoordinator() {
+        KafkaTestClient client = scenario.connectClient(C);
+        producer.moveLeaders(C);
+
+        client.callApi(requests.createAddOffsets(), 1);
+
+        assertThat(describeTransaction()).contains("Ongoing");
     }
 
     @Test

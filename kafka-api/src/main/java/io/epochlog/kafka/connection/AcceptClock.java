@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.connection;
 
 import io.epochlog.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Bounds the time at which a connection that is accepted now was established. That is the current time, except after a pause of
  * the process, when the accept queue holds old connections. Only {@link #getEarliestConnectNanos} may run outside the state thread.
  */
-final class AcceptClock {
+public final class AcceptClock {
     private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long ACCEPT_QUEUE_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -28,17 +28,17 @@ final class AcceptClock {
         }
     }
 
-    AcceptClock(EventLoop loop) {
+    public AcceptClock(EventLoop loop) {
         this.loop = loop;
         lastTick = new Tick(loop.getMonotonicNanos(), 0, 0);
     }
 
-    long getEarliestConnectNanos() {
+    public long getEarliestConnectNanos() {
         return lastTick.advanceTo(loop.getMonotonicNanos()).getEarliestConnectNanos();
     }
 
     /** Call several times a second. */
-    void recordTick() {
+    public void recordTick() {
         lastTick = lastTick.advanceTo(loop.getMonotonicNanos());
     }
 }

@@ -1,7 +1,5 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.client;
 
-import io.epochlog.kafka.client.ClientBehavior;
-import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.runtime.order.RequestOrder;
 import java.util.Map;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -13,14 +11,14 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * @param error the error in the response, if one is sent
  */
-record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConnection) {
+public record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConnection) {
     private static final Errors DEFAULT_ERROR = Errors.COORDINATOR_LOAD_IN_PROGRESS;
 
-    static final LateRequestAnswer ERROR_ONLY = new LateRequestAnswer(DEFAULT_ERROR, true, false);
+    public static final LateRequestAnswer ERROR_ONLY = new LateRequestAnswer(DEFAULT_ERROR, true, false);
 
     /** The highest versions of KafkaJS, for the requests that it does not repeat after a disconnect. */
-    private static final Map<ApiKeys, Integer> KAFKAJS_VERSIONS = Map.of(
-            ApiKeys.INIT_PRODUCER_ID, 1, ApiKeys.JOIN_GROUP, 5, ApiKeys.TXN_OFFSET_COMMIT, 1, ApiKeys.END_TXN, 1);
+    private static final Map<ApiKeys, Integer> KAFKAJS_VERSIONS =
+            Map.of(ApiKeys.INIT_PRODUCER_ID, 1, ApiKeys.JOIN_GROUP, 5, ApiKeys.TXN_OFFSET_COMMIT, 1);
 
     /** The errors after which KafkaJS repeats a request. */
     private static final Map<ApiKeys, Errors> KAFKAJS_ERRORS = Map.of(
@@ -28,16 +26,19 @@ record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConn
             ApiKeys.JOIN_GROUP, Errors.NOT_COORDINATOR,
             ApiKeys.TXN_OFFSET_COMMIT, Errors.UNKNOWN_TOPIC_OR_PARTITION);
 
-    static LateRequestAnswer selectAnswer(ApiKeys apiKey, short version, ClientProfile profile) {
+    public static LateRequestAnswer selectAnswer(ApiKeys apiKey, short version, ClientProfile profile) {
         if (isAdministrative(apiKey)) {
             return new LateRequestAnswer(DEFAULT_ERROR, true, !isSynchronous(apiKey, profile));
         }
         Errors error = failsAfterDisconnect(apiKey, version, profile) ? KAFKAJS_ERRORS.get(apiKey) : null;
-        return new LateRequestAnswer(error == null ? DEFAULT_ERROR : error, error != null, true);
+        // A client that fails a TxnOffsetCommit aborts, and that abort would cause the refusal of its next one.
+        boolean sendsResponse = error != null
+                || (apiKey == ApiKeys.TXN_OFFSET_COMMIT && !profile.hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT));
+        return new LateRequestAnswer(error == null ? DEFAULT_ERROR : error, sendsResponse, true);
     }
 
     /** Like {@link #selectAnswer}, for a request that goes to the controller. {@code apiKey} can be the operator protocol's. */
-    static LateRequestAnswer selectAnswerToChange(short apiKey, ClientProfile profile) {
+    public static LateRequestAnswer selectAnswerToChange(short apiKey, ClientProfile profile) {
         boolean keepsConnection = profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)
                 || (apiKey == ApiKeys.INCREMENTAL_ALTER_CONFIGS.id
                         && profile.hasBehavior(ClientBehavior.REPEATS_REFUSED_SETTINGS));
@@ -47,11 +48,11 @@ record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConn
     }
 
     /** Returns whether the client sends such a request only after the response to the connection's previous one. */
-    static boolean isSynchronous(ApiKeys apiKey, ClientProfile profile) {
+    public static boolean isSynchronous(ApiKeys apiKey, ClientProfile profile) {
         return isAdministrative(apiKey) && profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY);
     }
 
-    static boolean failsAfterDisconnect(ApiKeys apiKey, short version, ClientProfile profile) {
+    private static boolean failsAfterDisconnect(ApiKeys apiKey, short version, ClientProfile profile) {
         return profile.hasBehavior(ClientBehavior.MAY_FAIL_AFTER_DISCONNECT)
                 && KAFKAJS_VERSIONS.getOrDefault(apiKey, -1) == version;
     }
