@@ -4,12 +4,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -50,6 +54,15 @@ public class JavaCommands {
                 case "commit_offset" ->
                     consumer.commitSync(Map.of(partition, new OffsetAndMetadata(Long.parseLong(words[1]))));
                 case "delete_group" -> admin.deleteConsumerGroups(List.of(words[1])).all().get();
+                case "delete_topic" -> admin.deleteTopics(List.of(topic)).all().get();
+                case "delete_records" ->
+                    admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(-1))).all().get();
+                case "set_retention" ->
+                    admin.incrementalAlterConfigs(Map.of(
+                                    new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                                    List.of(new AlterConfigOp(new ConfigEntry("retention.ms", words[1]), AlterConfigOp.OpType.SET))))
+                            .all()
+                            .get();
                 default -> throw new IllegalArgumentException("command=" + line + " is unknown");
             }
             System.out.println("ok");

@@ -1,6 +1,6 @@
 // Executes the commands of RefusedRequestTest: kafkajs_client.js BOOTSTRAP_SERVERS TOPIC.
 const readline = require('node:readline')
-const { Kafka, Partitioners, logLevel } = require('kafkajs')
+const { ConfigResourceTypes, Kafka, Partitioners, logLevel } = require('kafkajs')
 
 const [bootstrapServers, topic] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: bootstrapServers.split(','), logLevel: logLevel.NOTHING })
@@ -25,6 +25,10 @@ const commands = {
     transaction.sendOffsets({ consumerGroupId: `${topic}-source`, topics: [{ topic, partitions: [{ partition: 0, offset }] }] }),
   commit_offset: (offset) => consumer.commitOffsets([{ topic, partition: 0, offset }]),
   delete_group: (groupId) => admin.deleteGroups([groupId]),
+  delete_topic: () => admin.deleteTopics({ topics: [topic] }),
+  delete_records: () => admin.deleteTopicRecords({ topic, partitions: [{ partition: 0, offset: '-1' }] }),
+  set_retention: (value) =>
+    admin.alterConfigs({ resources: [{ type: ConfigResourceTypes.TOPIC, name: topic, configEntries: [{ name: 'retention.ms', value }] }] }),
 }
 
 async function executeCommands() {

@@ -34,6 +34,19 @@ class ConfluentClient:
     def delete_group(self, group_id):
         self.admin.delete_consumer_groups([group_id])[group_id].result()
 
+    def delete_topic(self):
+        self.admin.delete_topics([TOPIC])[TOPIC].result()
+
+    def delete_records(self):
+        [future] = self.admin.delete_records(self.create_position(-1)).values()
+        future.result()
+
+    def set_retention(self, value):
+        from confluent_kafka.admin import ConfigResource
+
+        [future] = self.admin.alter_configs([ConfigResource("topic", TOPIC, {"retention.ms": value})]).values()
+        future.result()
+
 
 class KafkaPythonClient:
     async def connect(self):
@@ -62,15 +75,31 @@ class KafkaPythonClient:
         if error.errno:
             raise error()
 
+    def delete_topic(self):
+        self.admin.delete_topics([TOPIC])
+
+    def delete_records(self):
+        self.admin.delete_records(dict.fromkeys(self.create_position(0), -1))
+
+    def set_retention(self, value):
+        """alter_configs returns every error instead of raising it."""
+        from kafka.admin import ConfigResource
+
+        [(error_code, message, *_)] = self.admin.alter_configs([ConfigResource("topic", TOPIC, {"retention.ms": value})]).resources
+        if error_code:
+            raise RuntimeError(message)
+
 
 class AiokafkaClient:
     async def connect(self):
-        import aiokafka
+        import aiokafka.admin
 
         settings = {"bootstrap_servers": BOOTSTRAP_SERVERS}
         self.create_position = lambda offset: {aiokafka.TopicPartition(TOPIC, 0): int(offset)}
         self.producer = aiokafka.AIOKafkaProducer(transactional_id=TOPIC, **settings)
         self.consumer = aiokafka.AIOKafkaConsumer(TOPIC, group_id=TOPIC, enable_auto_commit=False, **settings)
+        self.admin = aiokafka.admin.AIOKafkaAdminClient(client_id="billing", **settings)
+        await self.admin.start()
         await self.producer.start()
         await self.consumer.start()
 
@@ -82,6 +111,14 @@ class AiokafkaClient:
 
     async def commit_offset(self, offset):
         await self.consumer.commit(self.create_position(offset))
+
+    async def delete_topic(self):
+        await self.admin.delete_topics([TOPIC])
+
+    async def set_retention(self, value):
+        from aiokafka.admin.config_resource import ConfigResource
+
+        await self.admin.alter_configs([ConfigResource("topic", TOPIC, {"retention.ms": value})])
 
 
 async def execute_commands():

@@ -27,8 +27,6 @@ public final class OrderRules {
         READ_ONLY,
         /** The request names a member and its generation, and repeats what that generation has already decided. */
         FENCED_BY_GENERATION,
-        /** The request names a producer epoch. In protocol version 1, it can still end a later transaction. */
-        FENCED_BY_PRODUCER_EPOCH,
         /**
          * An operator states what a delay does not make false: that a named incarnation or another copy of the cluster has ended, or
          * that a group has read records, which the coordinator compares with its current commits.

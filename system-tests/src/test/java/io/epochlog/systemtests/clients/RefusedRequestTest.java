@@ -13,10 +13,16 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -71,6 +77,70 @@ class RefusedRequestTest {
                 clients.stream().filter(each -> !each.name().equals("aiokafka")).toList()) {
             checkGroupDeletion(client);
         }
+    }
+
+    @Test
+    void refusedChangeFailsVisiblyAndSucceedsWhenItIsRepeated() throws Exception {
+        startClients();
+        runCommands("connect");
+        try (Admin admin = fixture.getClients().createAdmin()) {
+            for (Client client : clients) {
+                // Each client opens its connections, and finds other clients' changes on them in the second round.
+                for (int round = 0; round < 2; round++) {
+                    checkRetentionChange(client, admin);
+                    if (!client.name().equals("aiokafka")) {
+                        checkRecordDeletion(client, admin);
+                    }
+                }
+                admin.deleteTopics(List.of(client.name())).all().get();
+                fixture.getClients().createTopic(client.name(), 1);
+                repeatUntilExecuted(
+                        client,
+                        "delete_topic",
+                        () -> !admin.listTopics().names().get().contains(client.name()));
+            }
+        }
+    }
+
+    private void checkRetentionChange(Client client, Admin admin) throws Exception {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, client.name());
+        var change = new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
+        repeatUntilExecuted(client, "set_retention 3600000", () -> {
+            Config config = admin.describeConfigs(List.of(topic)).all().get().get(topic);
+            return config.get("retention.ms").value().equals("3600000");
+        });
+    }
+
+    private void checkRecordDeletion(Client client, Admin admin) throws Exception {
+        long lastOffset =
+                fixture.getClients().produceRecords(client.name(), 1).getFirst().offset();
+        TopicPartition partition = new TopicPartition(client.name(), 0);
+        repeatUntilExecuted(
+                client,
+                "delete_records",
+                () -> admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                                .partitionResult(partition)
+                                .get()
+                                .offset()
+                        > lastOffset);
+    }
+
+    /** Java repeats a change by itself. kafka-python and aiokafka pick any connection, and can fail once on each. */
+    private static void repeatUntilExecuted(Client client, String command, Callable<Boolean> isExecuted)
+            throws Exception {
+        int maxAttemptCount =
+                client.name().startsWith("java") ? 1 : client.name().matches("confluent|kafkajs") ? 2 : 4;
+        for (int attempt = 1; attempt <= maxAttemptCount; attempt++) {
+            String answer = runCommand(List.of(client), command).getFirst();
+            assertThat(isExecuted.call())
+                    .as("%s of %s with answer=%s", command, client.name(), answer)
+                    .isEqualTo(answer.equals("ok"));
+            if (answer.equals("ok")) {
+                return;
+            }
+        }
+        throw new AssertionError(command + " of " + client.name() + " has failed in attemptCount=" + maxAttemptCount);
     }
 
     private void startClients() throws Exception {
