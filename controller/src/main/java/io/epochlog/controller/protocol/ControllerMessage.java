@@ -65,6 +65,8 @@ public sealed interface ControllerMessage {
     }
 
     /**
+     * Answers a heartbeat.
+     *
      * @param sentMs that of the heartbeat, or earlier if the broker timeout is below 1 s
      * @param controllerTimeMs the monotonic time of the controller that has {@code activationIndex}, for the deadlines of requests
      */
