@@ -114,7 +114,7 @@ final class LateChangeCheck {
         createTopic();
         simulation.runForMs(random.nextInt(1, 2_000));
         int activeId = cluster.findActiveControllerId();
-        long stallMs = REQUEST_TIMEOUT_MS + random.nextInt(200, 2_000);
+        int stallMs = REQUEST_TIMEOUT_MS + random.nextInt(200, 2_000);
         cluster.getControllerIds().stream()
                 .filter(controllerId -> controllerId != activeId)
                 .map(simulation::getNode)
@@ -126,7 +126,7 @@ final class LateChangeCheck {
                 new DeleteTopicsRequestData().setTopicNames(List.of(topicName)).setTimeoutMs(REQUEST_TIMEOUT_MS),
                 4);
         boolean deletedInTime = getTopic().isHidden();
-        simulation.runForMs(stallMs + 1_000);
+        simulation.runForMs(stallMs + 1_000L);
         if (!deletedInTime && getTopic().isHidden()) {
             throw createViolation("a topic was deleted after its timeout");
         }
@@ -158,7 +158,7 @@ final class LateChangeCheck {
             simulation.getNode(activeId).kill();
             cluster.startNode(activeId);
         }
-        simulation.runForMs(Math.max(0, remainingMs) + 2 * REQUEST_TIMEOUT_MS);
+        simulation.runForMs(Math.max(0, remainingMs) + 2L * REQUEST_TIMEOUT_MS);
         return remainingMs > 0;
     }
 
