@@ -6,6 +6,7 @@ import io.epochlog.groups.transaction.Transaction;
 import io.epochlog.groups.transaction.TransactionCoordinator;
 import io.epochlog.groups.transaction.TransactionHost;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionReply.Status;
 import io.epochlog.replication.transaction.TransactionRequest;
@@ -105,8 +106,9 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     }
 
     @Override
-    public boolean isTopicHiddenOrPurged(PartitionId id) {
-        return coordinatorPartition.getTopics().findTopicName(id.topicId()) == null;
+    public boolean hasTopicLostName(PartitionId id) {
+        Topic topic = coordinatorPartition.getTopics().findStoredTopic(id.topicId());
+        return topic == null || topic.isHidden() || !topic.getClientId().equals(topic.id());
     }
 
     @Override

@@ -176,7 +176,9 @@ public final class TransactionCoordinator {
         // The client added the partition by name, so the batch can be for the successor of a topic in the transaction.
         // Any other
         // batch is a delayed one of an earlier transaction.
-        if (ongoing != null && ongoing.partitionIds().stream().anyMatch(host::isTopicHiddenOrPurged)) {
+        if (ongoing != null
+                && ongoing.partitionIds().stream()
+                        .anyMatch(added -> added.index() == partitionId.index() && host.hasTopicLostName(added))) {
             markRollbackOnly(id, claimed);
         }
         throw Errors.INVALID_TXN_STATE.exception();

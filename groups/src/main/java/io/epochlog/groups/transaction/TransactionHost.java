@@ -19,7 +19,8 @@ public interface TransactionHost {
     /** Returns a sum over the partitions that increases with each forced election of one of them. */
     long sumForcedEpochs(List<PartitionId> partitionIds);
 
-    boolean isTopicHiddenOrPurged(PartitionId partitionId);
+    /** Returns whether the topic is hidden or purged, or was undeleted under another name. */
+    boolean hasTopicLostName(PartitionId partitionId);
 
     /** Returns the epoch of the last forced election of the offsets partition itself, or -1. */
     int getLastForcedEpoch();

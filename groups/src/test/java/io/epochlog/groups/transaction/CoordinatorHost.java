@@ -77,7 +77,7 @@ final class CoordinatorHost implements TransactionHost {
     }
 
     @Override
-    public boolean isTopicHiddenOrPurged(PartitionId partitionId) {
+    public boolean hasTopicLostName(PartitionId partitionId) {
         return false;
     }
 

@@ -85,6 +85,11 @@ public final class ProduceErrors {
         };
     }
 
+    /** Only Java retries CORRUPT_MESSAGE. aiokafka commits without the batch, whose damaged header identifies no transaction. */
+    static ApiError convertToRetriable(ApiError corruption) {
+        return new ApiError(Errors.NOT_ENOUGH_REPLICAS, corruption.message());
+    }
+
     /** Returns the limit and the batch's value if {@code status} reports an exceeded limit, and otherwise null. */
     static @Nullable String describeLimitViolation(
             AppendResult.Status status, Topic topic, int sizeBytes, long maxTimestampMs) {

@@ -264,7 +264,10 @@ final class ProduceOperation implements ResponseFrame {
             ApiError refusal =
                     validationError != null || entry == null ? validationError : findRefusal(entry.topic(), batch);
             if (refusal != null) {
-                refuseBatch(entry == null ? null : entry.topic(), refusal);
+                boolean corruptInTransaction = transactionalId != null && refusal.error() == Errors.CORRUPT_MESSAGE;
+                refuseBatch(
+                        entry == null ? null : entry.topic(),
+                        corruptInTransaction ? ProduceErrors.convertToRetriable(refusal) : refusal);
                 ProducerIdentity producer = transactionalId == null ? null : TransactionalBatch.findProducer(batch);
                 if (producer != null || refusal.error().exception() instanceof RetriableException) {
                     // The leader has not seen this batch, and must not skip it when its successors are repeated.

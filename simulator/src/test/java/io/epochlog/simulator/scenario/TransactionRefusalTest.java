@@ -5,6 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refused or deleted batch prevents the commit of its own transaction, and of no later one. */
 final class TransactionRefusalTest {
@@ -61,6 +63,37 @@ final class TransactionRefusalTest {
         assertThat(client.receiveProduceResult()).isEqualTo("INVALID_RECORD");
         producer.writeValue(0, "debit");
         assertCommitFails(producer);
+    }
+
+    @Test
+    void corruptedBatchGetsErrorThatEveryClientRetries() {
+        TransactionScenario producer = startProducer(1);
+        producer.beginTransaction();
+        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                producer.requests.producerId(),
+                producer.requests.epoch(),
+                0,
+                new SimpleRecord(new byte[4]));
+        batch.buffer().put(batch.sizeInBytes() - 2, (byte) 1);
+
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        client.sendRequest(producer.requests.createProduce(0, batch), 7);
+
+        assertThat(client.receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS");
+        producer.writeValue(0, "charge");
+        producer.endTransaction(true);
+    }
+
+    /** If the application aborts while the batch is in flight, librdkafka queues its retry and never sends it. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void firstBatchAfterAbortedGapNeedsNoRetry() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "aborted");
+        producer.endTransaction(false);
+
+        producer.writeValue(2, "charge");
     }
 
     @Test
@@ -156,11 +189,18 @@ final class TransactionRefusalTest {
         producer.endTransaction(true);
     }
 
-    @Test
-    void recreationInsideTransactionPreventsTheCommit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recreationInsideTransactionPreventsTheCommit(boolean undeletedUnderOtherName) {
         TransactionScenario producer = startProducer(1);
         producer.writeValue(0, "first");
         recreateTopic(producer.scenario);
+        if (undeletedUnderOtherName) {
+            assertThat(producer.scenario.callController(
+                            A, new ControllerRequest.UndeleteTopic(Scenario.TOPIC_ID, "restored", new UUID(4, 4))))
+                    .isInstanceOf(ControllerReply.Success.class);
+            producer.scenario.runForMs(1_000);
+        }
 
         KafkaTestClient client = producer.scenario.connectClient(A);
         assertThat(producer.resendValue(client, 1, "second")).isEqualTo("INVALID_TXN_STATE");
@@ -222,7 +262,10 @@ final class TransactionRefusalTest {
 
     private static TransactionScenario startProducer(int protocolVersion) {
         TransactionScenario producer = new TransactionScenario(
-                protocolVersion, NodeSettings.FIXED_LEADERS, List.of(B, C, A), Map.of("max.message.bytes", "1024"));
+                protocolVersion,
+                NodeSettings.FIXED_LEADERS,
+                List.of(B, C, A),
+                Map.of("max.message.bytes", "1024", "undelete.retention.ms", "60000"));
         producer.initProducer();
         return producer;
     }
