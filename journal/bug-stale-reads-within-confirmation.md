@@ -18,4 +18,5 @@ The expected failure for W1's planned move was stale: its scripted controller el
 the two `leaderThatIsCutOff` tests of `PartialViewTest`.
 
 **Cost.** A deletion takes up to 800 ms longer while a replica is silent, or the epoch cannot commit. A leader with a stalled disk confirms each Fetch.
+The first version also delayed the undeletion of records, which needs no wait, and hid a mutation of that rule from the seeds.
 Like R10 itself, this relies on the rates of monotonic clocks. Confirming every Fetch would not, and was [rejected](bug-deposed-leader-high-watermark.md) for its round trip.

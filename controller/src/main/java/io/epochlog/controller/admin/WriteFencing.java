@@ -164,8 +164,14 @@ public final class WriteFencing {
         }
     }
 
-    /** R10: a leader that lacks the change answers Fetch without asking its ISR, until its last confirmation expires. */
+    /**
+     * R10: a leader that lacks a topic's deletion answers Fetch without asking its ISR, until its last confirmation expires. It does
+     * ask before it reports a log start, so an undeletion of records need not wait.
+     */
     private boolean mayServeReads(ControllerState state, Waiter waiter) {
+        if (state.getImage().findTopic(waiter.deletion().topicName()) != null) {
+            return false;
+        }
         Set<BrokerIncarnation> informedMembers =
                 listInformedMembers(state, waiter.deletion().previousIndex() + 1);
         return clockMs.getAsLong() - waiter.startMs() < ControllerChannel.RECENT_CONFIRMATION_MS
