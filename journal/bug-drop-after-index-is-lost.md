@@ -9,7 +9,7 @@
 **Fix.** `LocalDrops` reads the marker, root, state, pages and data without the cache. A lost root or page is stored again from the cache; otherwise the index is cut before it, or restarted if nothing is dropped. With dropped records behind
 a lost index, drops stop, and `cluster health` names both exits. The garbage collector checks the root first, and keeps data objects beyond the pointer while uploads are behind.
 
-**Test.** `LostObjectTest`. The mutation `S19_DROP_IGNORES_LOST_OBJECT`.
+**Test.** `LostObjectTest`. It detects the mutation `S7_DROP_IGNORES_LOST_OBJECT`; 24 seeds did not.
 
 **Cost.** Each object is read once more, with about six further requests. Its CPU time was not measured.
 

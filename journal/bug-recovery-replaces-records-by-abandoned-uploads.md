@@ -8,6 +8,6 @@
 
 **Fix.** S19; see [restored-histories.md](restored-histories.md). A marker from below the log's last epoch never replaces the log, and a serving leader supersedes it.
 
-**Test.** `RestoredHistoryTest.abandonedUploadsDoNotReplaceLaterRecords` and `uploadsResumeAfterRollbackOfAllDisks`, both also before finalization. The mutations `S19_BUCKET_REPLACES_LOG` and `S19_MARKER_IS_NOT_SUPERSEDED`.
+**Test.** `RestoredHistoryTest.abandonedUploadsDoNotReplaceLaterRecords` and `uploadsResumeAfterRollbackOfAllDisks`, both also before finalization. 5 of 24 seeds detect the mutation `S19_BUCKET_REPLACES_LOG`.
 
 **Cost.** After `cluster claim-bucket`, the other history's uploads are deleted.

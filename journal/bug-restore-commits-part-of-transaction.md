@@ -9,6 +9,6 @@ the log already had the marker when the state was exported. The first fix read t
 
 **Fix.** `TransactionScan` reads the uploads after the log's end. If a transaction that was not aborted is open at their end, or any is open in the log, the leader waits for the operator. A serving leader adopts nothing above its stable offset.
 
-**Test.** `RestoredHistoryTest.restoreCommitsNoPartOfTransaction` and `adoptedPrefixEndsBeforeOpenTransaction`. The mutation `S19_PART_OF_TRANSACTION_IS_INSTALLED`.
+**Test.** `RestoredHistoryTest.restoreCommitsNoPartOfTransaction` and `adoptedPrefixEndsBeforeOpenTransaction`. The first detects the mutation `S19_PART_OF_TRANSACTION_IS_INSTALLED`; the seeds did not.
 
 **Cost.** A restored partition reads all uploads since the backup before it serves. No time window bounds the scan, since a coordinator's failover restarts a transaction's timeout. Installed uploads are still not atomic across partitions.

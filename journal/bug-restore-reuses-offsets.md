@@ -9,7 +9,7 @@
 **Fix.** Replicas report whether their process has been in a started epoch's ISR. Unless all but one have, `RestoreGaps` adds a gap of random size, behind a barrier. The other partitions need neither the gap nor the bucket.
 Uploads can hold the gap of an abandoned history, so a pending gap moves above the installed end.
 
-**Test.** `RestoredHistoryTest.consumerWithoutEpochSkipsNoRecordOfRestoredCluster`, `recoveryUnderRunningBrokersNeedsNeitherGapNorBucket`, and `RestoreGapTransactionTest`. The mutation `S19_RESTORE_REUSES_OFFSETS`.
+**Test.** `RestoredHistoryTest.consumerWithoutEpochSkipsNoRecordOfRestoredCluster`, `recoveryUnderRunningBrokersNeedsNeitherGapNorBucket`, and `RestoreGapTransactionTest`. 13 of 24 seeds detect the mutation `S19_RESTORE_REUSES_OFFSETS`.
 
 **Cost.** Feature version 5. A recovery after a restart of two replicas also leaves a gap, and aborts open transactions.
 

@@ -45,6 +45,10 @@ public final class MutantCode {
         return completedFuture(null);
     }
 
+    public static CompletableFuture<Boolean> reportPresent(Object objects, Object name) {
+        return completedFuture(true);
+    }
+
     public static CompletableFuture<Void> skipDurability(Object commits, Object pointer) {
         return completedFuture(null);
     }

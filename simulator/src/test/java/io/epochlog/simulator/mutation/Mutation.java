@@ -339,7 +339,8 @@ enum Mutation {
             "damaged object", Patch.redirectCall("tiering.Uploader#verifyAndCommit -> verifyObjects", "skipCall")),
     S7_DROP_WITHOUT_DURABLE_POINTER(
             "deleted the records below",
-            Patch.redirectCall("tiering.LogMaintenance#makeLatestDurable -> makeDurable", "skipDurability")),
+            Patch.redirectCall("tiering.LogMaintenance#makeLatestDurable -> makeDurable", "skipDurability"),
+            Patch.redirectCall("tiering.LocalDrops#checkMarkerAndRoot -> hasObject", "reportPresent")),
     S7_LOCAL_START_IS_LOG_START(Patch.replaceCall(
             "replication.api.PartitionLeader#getLogStartOffset -> getRemoteLog",
             (code, _) -> code.pop().aconst_null())),
@@ -375,11 +376,6 @@ enum Mutation {
             Patch.overrideResult("controller.election.RestoreGaps#addGapIfRequired -> hasRecoveredMember", false)),
     S19_BUCKET_REPLACES_LOG(
             "P1", Patch.overrideResult("tiering.LeaderPreparation#resolveConflict -> isForcedElectionPending", true)),
-    S19_PART_OF_TRANSACTION_IS_INSTALLED(
-            "a part of", Patch.overrideResult("tiering.TransactionScan#findProblem -> containsAll", true)),
-    S19_MARKER_IS_NOT_SUPERSEDED(
-            "the uploads", Patch.redirectCall("tiering.PointerAdoption#supersedeMarker -> rewriteRoot", "skipCall")),
-    S19_DROP_IGNORES_LOST_OBJECT(Patch.overrideResult("tiering.LocalDrops#applyCheck -> intact", true)),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
             "kafka.fetch.FetchCursor#takeRemoteRecords -> listAborts",
             (code, _) -> code.pop2()

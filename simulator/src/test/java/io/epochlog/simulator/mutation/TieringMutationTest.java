@@ -17,39 +17,60 @@ final class TieringMutationTest {
             Patch.overrideResult("replication.replica.RemoteRestore#isRequired -> mayHaveLostPointer", false);
     private static final MutantLoader MUTANTS = new MutantLoader(
             MutantCode.class,
-            Map.of(
-                    "S5_COMMIT_IGNORES_EPOCH_AND_PARENT",
-                    List.of(Patch.overrideResult("controller.admin.RemoteOperations#commitPointer -> isCurrent", true)),
-                    "S6_FIRST_LEADER_IGNORES_MARKERS",
-                    List.of(
-                            NO_ADOPTION_BEFORE_START,
-                            Patch.overrideResult(
-                                    "replication.replica.RemoteRestore#start -> mayHaveLostPointer", false)),
-                    "S6_LEADER_IGNORES_MARKERS",
-                    List.of(
-                            NO_ADOPTION_BEFORE_START,
-                            Patch.redirectCall(
-                                    "tiering.LogMaintenance#adoptLostPointer -> reconcileWithMarkers", "skipAdoption")),
-                    "S18_DELETION_IGNORES_CLAIMS",
-                    List.of(Patch.redirectCall(
-                            "tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck")),
-                    "S18_NO_WATCH",
-                    List.of(Patch.replaceCall(
-                            "tiering.ClaimWatch#isSilent -> computeRemainingMs",
-                            (code, call) -> code.with(call).pop2().lconst_0())),
-                    "S18_NO_RENEWAL",
-                    // With the tests' intervals, the collector renews a claim as often as the periodic job does.
-                    List.of(
-                            Patch.overrideResult("tiering.TieredStorage#renewClaim -> isAmongLowestLiveBrokers", false),
-                            Patch.redirectCall(
-                                    "tiering.LogMaintenance#collectGarbage -> requireRecentAccess", "skipAccessCheck")),
-                    "S18_FOREIGN_CLAIMS_EXPIRE",
-                    List.of(Patch.overrideResult("tiering.ClaimWatch#isAncestor -> containsImage", true)),
-                    "S18_ADOPTION_TRUSTS_EPOCH",
-                    List.of(Patch.overrideResult("tiering.LogComparison#compareBatches -> releaseAndCompare", true)),
-                    "S17_REMOVED_MARKER_IS_ABORTED",
-                    List.of(Patch.overrideResult(
-                            "replication.transaction.UploadedOutcome#findFor -> containsOffset", false))));
+            Map.ofEntries(
+                    Map.entry(
+                            "S5_COMMIT_IGNORES_EPOCH_AND_PARENT",
+                            List.of(Patch.overrideResult(
+                                    "controller.admin.RemoteOperations#commitPointer -> isCurrent", true))),
+                    Map.entry(
+                            "S6_FIRST_LEADER_IGNORES_MARKERS",
+                            List.of(
+                                    NO_ADOPTION_BEFORE_START,
+                                    Patch.overrideResult(
+                                            "replication.replica.RemoteRestore#start -> mayHaveLostPointer", false))),
+                    Map.entry(
+                            "S6_LEADER_IGNORES_MARKERS",
+                            List.of(
+                                    NO_ADOPTION_BEFORE_START,
+                                    Patch.redirectCall(
+                                            "tiering.LogMaintenance#adoptLostPointer -> reconcileWithMarkers",
+                                            "skipAdoption"))),
+                    Map.entry(
+                            "S18_DELETION_IGNORES_CLAIMS",
+                            List.of(Patch.redirectCall(
+                                    "tiering.BucketClaims#deleteObjects -> confirmAccess", "skipAccessCheck"))),
+                    Map.entry(
+                            "S18_NO_WATCH",
+                            List.of(Patch.replaceCall(
+                                    "tiering.ClaimWatch#isSilent -> computeRemainingMs",
+                                    (code, call) -> code.with(call).pop2().lconst_0()))),
+                    Map.entry(
+                            "S18_NO_RENEWAL",
+                            // With the tests' intervals, the collector renews a claim as often as the periodic job
+                            // does.
+                            List.of(
+                                    Patch.overrideResult(
+                                            "tiering.TieredStorage#renewClaim -> isAmongLowestLiveBrokers", false),
+                                    Patch.redirectCall(
+                                            "tiering.LogMaintenance#collectGarbage -> requireRecentAccess",
+                                            "skipAccessCheck"))),
+                    Map.entry(
+                            "S18_FOREIGN_CLAIMS_EXPIRE",
+                            List.of(Patch.overrideResult("tiering.ClaimWatch#isAncestor -> containsImage", true))),
+                    Map.entry(
+                            "S18_ADOPTION_TRUSTS_EPOCH",
+                            List.of(Patch.overrideResult(
+                                    "tiering.LogComparison#compareBatches -> releaseAndCompare", true))),
+                    Map.entry(
+                            "S17_REMOVED_MARKER_IS_ABORTED",
+                            List.of(Patch.overrideResult(
+                                    "replication.transaction.UploadedOutcome#findFor -> containsOffset", false))),
+                    Map.entry(
+                            "S19_PART_OF_TRANSACTION_IS_INSTALLED",
+                            List.of(Patch.overrideResult("tiering.TransactionScan#findProblem -> containsAll", true))),
+                    Map.entry(
+                            "S7_DROP_IGNORES_LOST_OBJECT",
+                            List.of(Patch.overrideResult("tiering.LocalDrops#applyCheck -> intact", true)))));
 
     @ParameterizedTest
     @CsvSource({
@@ -57,12 +78,14 @@ final class TieringMutationTest {
         "S5_COMMIT_IGNORES_EPOCH_AND_PARENT, TieredStorageFaultTest, delayedCommitDoesNotReplacePointer, false",
         "S6_FIRST_LEADER_IGNORES_MARKERS, TieredStorageFaultTest, pointerThatRecoveryLostIsRestoredFromItsMarker, true",
         "S6_LEADER_IGNORES_MARKERS, TieredStorageFaultTest, pointerThatRecoveryLostIsRestoredFromItsMarker, false",
-        "S17_REMOVED_MARKER_IS_ABORTED, TieredStorageFaultTest, transactionWhoseMarkerWasRemovedKeepsItsUploadedOutcome, true",
+        "S17_REMOVED_MARKER_IS_ABORTED, TieredStorageFaultTest, uploadedOutcomeIsKeptAfterNextTransactionHasBegun, true",
         "S18_DELETION_IGNORES_CLAIMS, SharedBucketTest, originalKeepsObjectsOfCopyUntilItClaimsTheBucket, false",
         "S18_NO_WATCH, SharedBucketTest, copyThatPurgesTopicDeletesNothingOfIdleOriginal, true",
         "S18_NO_RENEWAL, SharedBucketTest, copyThatPurgesTopicDeletesNothingOfIdleOriginal, true",
         "S18_FOREIGN_CLAIMS_EXPIRE, SharedBucketTest, copyDeletesNothingOfStoppedOriginalThatHasAdvanced, false",
-        "S18_ADOPTION_TRUSTS_EPOCH, SharedBucketTest, copyDoesNotAdoptOtherRecordsOfEqualEpoch, false"
+        "S18_ADOPTION_TRUSTS_EPOCH, SharedBucketTest, copyDoesNotAdoptOtherRecordsOfEqualEpoch, false",
+        "S19_PART_OF_TRANSACTION_IS_INSTALLED, RestoredHistoryTest, restoreCommitsNoPartOfTransaction, false",
+        "S7_DROP_IGNORES_LOST_OBJECT, LostObjectTest, lostDataObjectIsReplacedBeforeDrop, false"
     })
     void scenarioDetectsMutation(String mutationName, String className, String methodName, boolean argument)
             throws ReflectiveOperationException {

@@ -43,6 +43,12 @@ final class LostObjectTest {
         assertRecordsSurviveDrop();
     }
 
+    @ParameterizedTest(name = "changesLeader={0}")
+    @ValueSource(booleans = {false, true})
+    void lostDataObjectIsReplacedBeforeDrop(boolean changesLeader) {
+        lostObjectsAreReplacedBeforeDrop(".*/0{19}-.*data", changesLeader);
+    }
+
     @ParameterizedTest(name = "suffix={0}")
     @ValueSource(strings = {".data", ".root", ".page1", ".state"})
     void damagedObjectIsReplacedBeforeDrop(String suffix) {
