@@ -1,0 +1,48 @@
+package io.epochlog.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.common.errors.DisconnectException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An open bug: the first request removes the other mechanism's credential, so a failure before the second locks the user out. */
+class OpenPasswordChangeTest {
+    private final List<ScramMechanism> firstRequestMechanisms = new ArrayList<>();
+
+    @BeforeEach
+    void disconnectAfterFirstRequest(@TempDir Path directory) throws IOException {
+        UserCommand.SetPasswordCommand command = new UserCommand.SetPasswordCommand();
+        command.name = "admin";
+        command.passwordFile = Files.writeString(directory.resolve("password"), "new-password");
+        Admin admin = (Admin) Proxy.newProxyInstance(
+                Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, (_, _, arguments) -> {
+                    for (Object alteration : (List<?>) arguments[0]) {
+                        firstRequestMechanisms.add(((UserScramCredentialUpsertion) alteration)
+                                .credentialInfo()
+                                .mechanism());
+                    }
+                    throw new DisconnectException();
+                });
+        assertThatThrownBy(() -> command.runCommand(admin)).isInstanceOf(DisconnectException.class);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void setsAllMechanismsInOneRequest() {
+        assertThat(firstRequestMechanisms)
+                .containsExactlyInAnyOrder(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512);
+    }
+}

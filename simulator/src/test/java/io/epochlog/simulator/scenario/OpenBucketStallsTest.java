@@ -1,0 +1,154 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
+import static io.epochlog.simulator.scenario.Scenario.runSetUp;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.kafka.Requests;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
+import io.epochlog.simulator.cluster.NodeSettings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in reads of tiered topics. */
+final class OpenBucketStallsTest {
+    /** Each partition has one block, and the cache of 64 KiB holds eight. */
+    private static final int PARTITION_COUNT = 20;
+
+    private static final int BLOCK_VALUE_BYTES = 8_000;
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void timeLookupOfLocalRecordNeedsNoBucket() {
+        String result = runSetUp(() -> {
+            TieredScenario tiered = new TieredScenario(TieredScenario.DROPS);
+            tiered.produceBatches(3);
+            tiered.awaitDrops(A, B, C);
+            tiered.alterSettings(Map.of("local.retention.bytes", "1000000"));
+            tiered.produceBatches(3);
+            tiered.awaitCompleteBucket();
+            tiered.bucket.setStopped(true);
+            tiered.scenario.getNode(A).kill();
+            tiered.scenario.awaitLeader(2, B);
+            tiered.scenario.runForMs(3_000);
+            assertThat(tiered.connectLeader().fetchRecords(55, -1)).startsWith("offsets=[50,");
+            return tiered.connectLeader().listOffset(55);
+        });
+
+        assertThat(result).isEqualTo("offset=55");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void intactUploadReplacesBatchThatIsDamagedOnAllReplicas() {
+        String result = runSetUp(() -> {
+            TieredScenario tiered = new TieredScenario(TieredScenario.UPLOADS);
+            ClusterScenario scenario = tiered.scenario;
+            tiered.produceBatches(6);
+            tiered.awaitCompleteBucket();
+            // The first start checkpoints what it has replayed, and the second empties the cache.
+            for (int restartCount = 0; restartCount < 2; restartCount++) {
+                List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+                scenario.recoverBrokers(A, B, C);
+                scenario.runForMs(800);
+            }
+            List.of(A, B, C)
+                    .forEach(brokerId ->
+                            DamageTest.flipBits(scenario.getNode(brokerId).getDisk(), PARTITION_ID, 0, 2));
+            tiered.connectLeader().fetchRecords(0, -1);
+            scenario.runForMs(30_000);
+            tiered.connectLeader().fetchRecords(0, -1);
+            return tiered.connectLeader().fetchRecords(0, -1);
+        });
+
+        assertThat(result).startsWith("offsets=[0,");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void exitedConsumerDoesNotDelayOtherReads() {
+        long delayMs = runSetUp(() -> {
+            ClusterScenario scenario = createDroppedPartitions();
+            KafkaTestClient exitingClient = scenario.connectClient(A);
+            fetchPartitions(
+                    scenario,
+                    exitingClient,
+                    IntStream.range(1, PARTITION_COUNT).boxed().toList());
+            exitingClient.close();
+
+            long startMs = scenario.simulation.getNowMs();
+            KafkaTestClient client = scenario.connectClient(A);
+            while (fetchPartitions(scenario, client, List.of(0)).isEmpty()) {
+                assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(Scenario.TIMEOUT_MS);
+            }
+            return scenario.simulation.getNowMs() - startMs;
+        });
+
+        assertThat(delayMs).isLessThan(3_000);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void slowReplayDownloadsEachBlockLessThanTwice() {
+        long downloadedBytes = runSetUp(() -> {
+            ClusterScenario scenario = createDroppedPartitions();
+            long initialBytes = scenario.cluster.getCount("tiering_read_bytes_total");
+            KafkaTestClient client = scenario.connectClient(A);
+            List<Integer> unreadIndexes =
+                    new ArrayList<>(IntStream.range(0, PARTITION_COUNT).boxed().toList());
+            for (int fetchCount = 0; !unreadIndexes.isEmpty(); fetchCount++) {
+                assertThat(fetchCount).isLessThan(10 * PARTITION_COUNT);
+                unreadIndexes.removeAll(fetchPartitions(scenario, client, unreadIndexes));
+                scenario.runForMs(1_000);
+            }
+            return scenario.cluster.getCount("tiering_read_bytes_total") - initialBytes;
+        });
+
+        assertThat(downloadedBytes).isLessThan(2L * PARTITION_COUNT * BLOCK_VALUE_BYTES);
+    }
+
+    /** Returns a scenario in which broker A leads all partitions, and only the bucket has their one batch. */
+    private static ClusterScenario createDroppedPartitions() {
+        ClusterScenario scenario = new ClusterScenario(
+                3,
+                Collections.nCopies(PARTITION_COUNT, List.of(A, B, C)),
+                NodeSettings.FIXED_LEADERS,
+                TieredScenario.DROPS);
+        Topic topic = scenario.getImage().findTopic(Scenario.TOPIC_ID);
+        KafkaTestClient client = scenario.connectClient(A);
+        IntStream.range(0, PARTITION_COUNT)
+                .forEach(index -> client.produceRecords(topic, index, 0, 1, BLOCK_VALUE_BYTES));
+        scenario.waitUntil(() -> IntStream.range(0, PARTITION_COUNT)
+                .allMatch(index ->
+                        scenario.findLog(A, new PartitionId(topic.id(), index)).getLogStartOffset() == 1));
+        scenario.runForMs(3_000);
+        return scenario;
+    }
+
+    /** Fetches at most one batch from offset 0, and returns the indexes of the partitions that had records. */
+    private static List<Integer> fetchPartitions(
+            ClusterScenario scenario, KafkaTestClient client, List<Integer> partitionIndexes) {
+        FetchRequestData.FetchPartition[] positions = partitionIndexes.stream()
+                .map(index -> Requests.createPosition(index, 0))
+                .toArray(FetchRequestData.FetchPartition[]::new);
+        client.sendRequest(Requests.createFetch(scenario.getImage().findTopic(Scenario.TOPIC_ID), positions)
+                .setMinBytes(1)
+                .setMaxWaitMs(100)
+                .setMaxBytes(BLOCK_VALUE_BYTES));
+        return client.receiveFetchResults().stream()
+                .filter(result -> !Requests.listOffsets(result).isEmpty())
+                .map(FetchResponseData.PartitionData::partitionIndex)
+                .toList();
+    }
+}

@@ -1,0 +1,169 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.D;
+import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
+import static io.epochlog.simulator.scenario.Scenario.runSetUp;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.kafka.Requests;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.Assignment;
+import io.epochlog.metadata.control.ControllerReply;
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.cluster.SimulatedCluster;
+import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.testkit.SimulatedDisk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in which a failed, full or stalled disk, or a move, delays service for longer than necessary. */
+final class OpenDiskStallsTest {
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void brokerWithFailedWalStopsOrServesItsIntactShards() {
+        boolean stoppedOrServing = runSetUp(() -> {
+            ShardedScenario sharded = new ShardedScenario(1);
+            ClusterScenario scenario = sharded.scenario;
+            sharded.commitRecords(100, sharded.findPartition(1));
+            scenario.getNode(A).expectExit(_ -> true);
+            SimulatedDisk disk = scenario.getNode(A).getDisk(1);
+            disk.listFiles("").stream().filter(path -> path.endsWith(".wal")).forEach(disk::failWrites);
+            sharded.connectClient().sendRequest(sharded.createProduce(100, sharded.findPartition(1)), 12);
+            PartitionId intactPartitionId = new PartitionId(Scenario.TOPIC_ID, sharded.findPartition(0));
+            scenario.runForMs(60_000);
+            return !scenario.getNode(A).isRunning()
+                    || scenario.getImage().findPartition(intactPartitionId).findIsrMember(A) != null;
+        });
+
+        assertThat(stoppedOrServing)
+                .as("broker A has stopped, or its shard 0 is in sync")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void moveRebuildsTwoReplicasOfOfflineShards() {
+        PartitionState state = runSetUp(() -> {
+            ShardedScenario sharded = new ShardedScenario(1);
+            ClusterScenario scenario = sharded.scenario;
+            PartitionId partitionId = new PartitionId(Scenario.TOPIC_ID, sharded.findPartition(1));
+            sharded.commitRecords(100, partitionId.index());
+            for (int brokerId : List.of(B, C)) {
+                scenario.getNode(brokerId).kill();
+                scenario.cluster.setOfflineShards(brokerId, List.of(1));
+                scenario.startBrokers(brokerId);
+                scenario.runForMs(3_000);
+            }
+            Assignment target = new Assignment(List.of(A, B, C), List.of(1, 0, 0));
+            assertThat(scenario.callController(A, new ControllerRequest.ReassignShards(Map.of(partitionId, target))))
+                    .isInstanceOf(ControllerReply.Success.class);
+            scenario.runForMs(30_000);
+            return scenario.getImage().findPartition(partitionId);
+        });
+
+        assertThat(List.of(state.getShardIndex(B), state.getShardIndex(C)))
+                .as("shard indexes of B and C")
+                .containsOnly(0);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void canceledMoveEndsWhileOriginalReplicaIsDown() {
+        PartitionState state = runSetUp(() -> {
+            ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
+            scenario.commitRecords(A, 1);
+            scenario.getNode(C).kill();
+            scenario.waitUntil(() -> !scenario.listIsr().contains(C));
+            assertThat(scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, D, C))))
+                    .isInstanceOf(ControllerReply.Success.class);
+            scenario.waitUntil(() -> scenario.listIsr().contains(D));
+            assertThat(scenario.callController(A, new ControllerRequest.CancelReassignment(PARTITION_ID)))
+                    .isInstanceOf(ControllerReply.Success.class);
+            scenario.runForMs(30_000);
+            return scenario.getState();
+        });
+
+        assertThat(state.targetReplicas()).isEmpty();
+    }
+
+    /** A round purges twice as many topics as the previous one, whatever their sizes. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void emptyDeletedTopicsDoNotProlongFullDisk() {
+        long fullDurationMs = runSetUp(() -> {
+            ClusterScenario scenario = new ClusterScenario();
+            for (int index = 0; index < 64; index++) {
+                deleteTopic(scenario, scenario.cluster.createTopic("empty-" + index, 1, Map.of()));
+            }
+            long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+            Topic largeTopic = scenario.cluster.createTopic("large", 1, Map.of());
+            KafkaTestClient client = scenario.connectClient(
+                    largeTopic.partitions().getFirst().leader().brokerId());
+            for (int sequence = 0; sequence < 4 * reserveBytes / 8_000; sequence++) {
+                byte[] value = ByteBuffer.allocate(8_000)
+                        .putLong((Requests.PRODUCER_ID << 32) + sequence)
+                        .array();
+                MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, Requests.PRODUCER_ID, (short) 0, sequence, new SimpleRecord(0, value));
+                assertThat(client.produceBatch(largeTopic, 0, batch).errorCode())
+                        .isZero();
+            }
+            deleteTopic(scenario, largeTopic);
+            scenario.runForMs(3_000);
+
+            SimulatedDisk disk = scenario.getNode(A).getDisk();
+            disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2);
+            scenario.sendRecordToLeader();
+            scenario.waitUntil(() -> scenario.isDiskFull(A));
+            long startMs = scenario.simulation.getNowMs();
+            scenario.simulation.runUntil(() -> !scenario.isDiskFull(A), 60_000);
+            return scenario.simulation.getNowMs() - startMs;
+        });
+
+        assertThat(fullDurationMs).isLessThan(10_000);
+    }
+
+    /** The request timeout of the files in {@code config/clients} is 1,200 ms. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void metadataForAbsentTopicMeetsClientTimeoutWhileControllerDisksStall() {
+        long maxLatencyMs = runSetUp(() -> {
+            ClusterScenario scenario = new ClusterScenario();
+            int activeId = scenario.cluster.findActiveControllerId();
+            SimulatedCluster.CONTROLLER_IDS.stream()
+                    .filter(nodeId -> nodeId != activeId)
+                    .forEach(nodeId -> scenario.getNode(nodeId).stallLoops("raft", 60_000));
+            // Brokers stop waiting for controllers that have been silent for 3 s, but these still answer heartbeats.
+            scenario.runForMs(5_000);
+            long maxMs = 0;
+            for (int requestIndex = 0; requestIndex < 12; requestIndex++) {
+                scenario.connectClient(A).sendRequest(Requests.createMetadata(Scenario.TOPIC_NAME, "absent"));
+                scenario.runForMs(100);
+                long startMs = scenario.simulation.getNowMs();
+                scenario.connectClient(A)
+                        .callApi(Requests.createMetadata(Scenario.TOPIC_NAME, "absent"), MetadataResponseData.class);
+                maxMs = Math.max(maxMs, scenario.simulation.getNowMs() - startMs);
+            }
+            return maxMs;
+        });
+
+        assertThat(maxLatencyMs).isLessThan(1_200);
+    }
+
+    private static void deleteTopic(ClusterScenario scenario, Topic topic) {
+        assertThat(scenario.callController(A, new ControllerRequest.DeleteTopic(topic.id())))
+                .isInstanceOf(ControllerReply.Success.class);
+    }
+}
