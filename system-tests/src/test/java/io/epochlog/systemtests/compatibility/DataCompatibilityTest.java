@@ -9,6 +9,7 @@ import io.epochlog.launcher.NodeSpec;
 import io.epochlog.launcher.Polling;
 import io.epochlog.launcher.PortRange;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.fixture.ClusterFixture;
 import io.epochlog.systemtests.fixture.StockClients;
 import java.io.IOException;
@@ -55,7 +56,7 @@ class DataCompatibilityTest {
     @ParameterizedTest
     @MethodSource("listReleaseArchives")
     void readsArchiveOfRelease(Path archive) throws Exception {
-        checkArchive(archive);
+        checkArchive(archive, true);
     }
 
     /** Runs first, because it needs an empty cluster. */
@@ -66,10 +67,10 @@ class DataCompatibilityTest {
         Path archive = Path.of("target", "cluster-data.zip");
         ExpectedContent content = new SampleData(FIXTURE).writeData();
         ClusterArchive.writeArchive(archive, FIXTURE.getCluster(), content);
-        checkArchive(archive);
+        checkArchive(archive, false);
     }
 
-    private void checkArchive(Path archive) throws Exception {
+    private void checkArchive(Path archive, boolean hasOtherAddresses) throws Exception {
         LocalCluster cluster = FIXTURE.getCluster();
         StockClients clients = FIXTURE.getClients();
         ExpectedContent expected = ClusterArchive.restoreArchive(archive, cluster);
@@ -77,6 +78,9 @@ class DataCompatibilityTest {
         assertThat(ClusterArchive.countExtents(archive))
                 .isGreaterThanOrEqualTo(cluster.getSpec().brokerCount());
         assertThat(expected.records()).containsKey(SampleData.LARGE_TOPIC);
+        if (hasOtherAddresses && expected.featureVersion() >= FeatureVersion.V4) {
+            startAtOtherAddresses(cluster);
+        }
         cluster.startCluster();
         cluster.waitUntilHealthy();
 
@@ -114,6 +118,15 @@ class DataCompatibilityTest {
 
         verifyReplicasAfterCompaction();
         assertNoRepair(cluster);
+    }
+
+    /** The procedure of docs/operating/recovery.md for brokers that were killed and restart elsewhere. */
+    private static void startAtOtherAddresses(LocalCluster cluster) {
+        cluster.getSpec().listNodes().reversed().forEach(node -> cluster.startNode(node.id()));
+        ClusterControl.waitUntil(
+                "cluster health asks for the declaration",
+                () -> FIXTURE.runCommandInJvm("cluster", "health").output().contains("broker declare-stopped 0 1 2"));
+        FIXTURE.runCommandInJvm("broker", "declare-stopped", "0", "1", "2").assertSuccess();
     }
 
     /** Repeats the comparison only while it found no difference and a compaction pass made it incomplete. */
