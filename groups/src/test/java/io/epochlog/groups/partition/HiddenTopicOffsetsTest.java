@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R17: for a group, a hidden topic is neither absent nor its own successor. */
 class HiddenTopicOffsetsTest {
@@ -164,6 +165,20 @@ class HiddenTopicOffsetsTest {
 
         assertThat(new OffsetClient(fixture, "billing", name, Uuid.ZERO_UUID).fetchOffsets(0, 1))
                 .containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    /** The new coordinator cannot tell whether it has also missed the predecessor's deletion. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void undeletionOfSuccessorAddsNoOffsetsIfCoordinatorFailedAtItsDeletion() {
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        createSuccessor();
+        joinGroup();
+        fixture.leader.endLeadership();
+        fixture.undeleteTopic(fixture.hideTopic("events", SECOND_END_OFFSET), "events");
+        fixture.restartBroker();
+
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(-1L, -1L);
     }
 
     @Test
