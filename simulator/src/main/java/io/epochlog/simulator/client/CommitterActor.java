@@ -136,6 +136,9 @@ public final class CommitterActor extends ClientActor {
                 FindCoordinatorRequestData request = new FindCoordinatorRequestData().setKey(groupId);
                 connection.<FindCoordinatorResponseData>sendRequest(connection.pickBrokerId(), request, 3, response -> {
                     brokerId = response != null && response.errorCode() == 0 ? response.nodeId() : -1;
+                    if (connection.equals(client)) {
+                        client.reconnectToCoordinator(brokerId);
+                    }
                     runWhenKnown(task);
                 });
             });

@@ -80,6 +80,19 @@ public final class SimulatedClient {
         connections.clear();
     }
 
+    /**
+     * Java and librdkafka open a connection of their own to a group's new coordinator. An unreliable client reuses the one that it has, like
+     * other libraries, whose commits the coordinator must then refuse.
+     */
+    void reconnectToCoordinator(int brokerId) {
+        BrokerConnection previous = unreliable ? null : connections.remove(brokerId);
+        if (previous != null) {
+            int failedBrokerId = lastFailedBrokerId;
+            previous.abort();
+            lastFailedBrokerId = failedBrokerId;
+        }
+    }
+
     /** Like stock clients, prefers a broker whose connection has not just failed. */
     public int pickBrokerId() {
         List<Integer> brokerIds = cluster.getBrokerIds().stream()
