@@ -13,4 +13,5 @@ a lost index, drops stop, and `cluster health` names both exits. The garbage col
 
 **Cost.** Each object is read once more, with about six further requests. Its CPU time was not measured.
 
-**A failure.** At first one timeout ended a whole check. Two of 200 seeds then never finished a comparison under 3% of faults, so each read is now tried three times.
+**A failure.** At first one timeout ended a whole check. Two of 200 seeds then never finished a comparison under 3% of faults, so each read is now tried three times. A tester then showed that periodic outages
+restarted a restored leader's scan forever; a scan now repeats the failed object for some minutes (`scanOfUploadsContinuesAfterOutages`).

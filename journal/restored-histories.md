@@ -11,7 +11,7 @@ the manual has them as S7, S17, S19 and in the recovery's page.
 | Local records below a marker's start are uploaded as a prefix | Uploads restart from the known pointer or an empty index | One mechanism, and no new field in the commit. It uploads more |
 | The operator's choice is in the pointer | It is in the forced election's gap | It must survive the leader's own pointer commit and a further election |
 | Only a forced election of the waiting leader chooses the bucket | Any pending one does | Its operator has accepted a loss, and the log goes to quarantine |
-| The state shows a cut transaction | The batches are scanned | The state does not; see [the bug](bug-restore-commits-part-of-transaction.md) |
+| The state shows a cut transaction, and whole ones are installed | The batches are scanned, and any transaction needs the operator | The state does not, and partitions upload at different times; see [the bug](bug-restore-commits-part-of-transaction.md) |
 | Supersession needs feature version 5 | Only limited pointers, raises, the flag and the gap do | A root can be built from a prefix that is only in memory |
 
 The flag first was a new component of an operator request. Those are encoded in version 1, so it never arrived; it is now a request of its own.

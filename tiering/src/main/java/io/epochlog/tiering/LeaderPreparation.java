@@ -24,9 +24,6 @@ import java.util.function.BooleanSupplier;
  * extend a log, but only a forced election lets it replace records. Confined to the state thread.
  */
 final class LeaderPreparation {
-    /** A conflict lasts until an operator acts, and finding it can take many reads. */
-    private static final int CONFLICT_RETRY_TICKS = 10;
-
     private final TieringContext context;
     private final ObjectChecks checks;
     private final PartitionObjects objects;
@@ -153,13 +150,14 @@ final class LeaderPreparation {
         return getRetainedStartOffset() < Math.min(root.startOffset(), log.getLogEndOffset());
     }
 
+    /** A conflict lasts until an operator acts, and finding it can take many reads, so it is examined again seldom. */
     private CompletableFuture<Preparation> resolveConflict(RemotePointer pointer, IndexRoot root, String conflict) {
         return state.isForcedElectionPending()
                 ? installState(pointer, root, true)
                 : completedFuture(new Preparation.Conflict(
                         "its log ends at offset=" + log.getLogEndOffset() + " and its uploads at offset="
                                 + pointer.endOffset() + ", but " + conflict,
-                        CONFLICT_RETRY_TICKS * context.settings.tickIntervalMs()));
+                        context.settings.collectionIntervalMs()));
     }
 
     private CompletableFuture<Preparation> installState(RemotePointer pointer, IndexRoot root, boolean quarantine) {

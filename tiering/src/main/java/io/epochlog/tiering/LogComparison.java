@@ -44,7 +44,8 @@ final class LogComparison {
         if (offset >= endOffset) {
             return completedFuture(endOffset);
         }
-        return checks.checkObjectAt(root, offset, (block, batches) -> compareBlock(block, batches, offset, endOffset))
+        return checks.checkObjectWithRetries(
+                        root, offset, (block, batches) -> compareBlock(block, batches, offset, endOffset))
                 .thenCompose(result -> result.intact() && !different
                         ? findCommonEnd(result.entry().endOffset(), endOffset)
                         : completedFuture(result.entry().startOffset()));

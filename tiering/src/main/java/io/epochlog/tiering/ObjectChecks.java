@@ -32,6 +32,8 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
     /** An object counts as damaged once this many reads have failed their checksums. As many failed requests end a check, which can be long. */
     private static final int MAX_READ_COUNT = 3;
 
+    private static final int MAX_RETRY_COUNT = 20;
+
     /** {@code entry} is a data object, or a lost page above one. */
     record Result(IndexEntry entry, boolean intact) {}
 
@@ -80,6 +82,19 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
                                         1,
                                         1)
                                 .thenApply(intact -> new Result(entry, intact.isPresent())));
+    }
+
+    /** Like {@link #checkObjectAt}, for a step of a long scan, which an outage of some minutes must not restart. */
+    CompletableFuture<Result> checkObjectWithRetries(IndexRoot root, long offset, BlockReader.Visitor visitor) {
+        CompletableFuture<Result> result = checkObjectAt(root, offset, visitor);
+        for (int retryCount = 1; retryCount <= MAX_RETRY_COUNT; retryCount++) {
+            long delayMs = context.computeRetryDelayMs(retryCount);
+            result = result.exceptionallyCompose(
+                    failure -> Futures.unwrapFailure(failure) instanceof ObjectStoreException
+                            ? context.awaitDelay(delayMs).thenCompose(_ -> checkObjectAt(root, offset, visitor))
+                            : failedFuture(failure));
+        }
+        return result;
     }
 
     /** Returns the blocks of a result of {@link #findObjectOrLostPage}, and none if their index is lost. */

@@ -7,51 +7,42 @@ import io.epochlog.storage.record.TransactionBatches;
 import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexRoot;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * S17: an upload can end between two records of a committed transaction. Its state does not show that, because the log had the marker already, so
- * the batches must be read. Confined to the state thread.
+ * S17: finds transactions in uploads. An upload can end between two records of a committed one, and its other partitions upload at other times. The
+ * uploaded state shows neither, so the batches must be read. Confined to the state thread.
  */
 final class TransactionScan {
     private final ObjectChecks checks;
     private final IndexRoot root;
-    private final Set<Long> openProducerIds = new HashSet<>();
+    private boolean found;
 
     TransactionScan(ObjectChecks checks, IndexRoot root) {
         this.checks = checks;
         this.root = root;
     }
 
-    /** Returns why the uploads from {@code offset} on, where no transaction is open, may hold only a part of a committed one. */
+    /** Returns why the uploads from {@code offset} on may hold only a part of a transaction. */
     CompletableFuture<Optional<String>> findProblem(long offset) {
-        if (offset >= root.endOffset()) {
-            return completedFuture(
-                    root.abortMarkerOffsets().keySet().containsAll(openProducerIds)
-                            ? Optional.empty()
-                            : Optional.of("the uploads end inside a transaction, whose later records are lost"));
+        if (found) {
+            return completedFuture(Optional.of("the later uploads hold transactions, whose other records can be lost"));
         }
-        return checks.checkObjectAt(root, offset, (_, batches) -> applyBatches(batches, offset))
+        if (offset >= root.endOffset()) {
+            return completedFuture(Optional.empty());
+        }
+        return checks.checkObjectWithRetries(root, offset, (_, batches) -> searchBatches(batches, offset))
                 .thenCompose(result -> result.intact()
                         ? findProblem(result.entry().endOffset())
                         : completedFuture(Optional.of("the uploaded batches from offset=" + offset + " are lost")));
     }
 
-    /** Repeating the batches of an object changes nothing, since each producer's last one decides. */
-    private CompletableFuture<Void> applyBatches(ByteBuffer batches, long startOffset) {
+    private CompletableFuture<Void> searchBatches(ByteBuffer batches, long startOffset) {
         for (int position = 0; position < batches.limit(); position += BatchHeader.getBatchSize(batches, position)) {
-            if (BatchHeader.getBaseOffset(batches, position) >= startOffset
-                    && TransactionBatches.isTransactional(batches, position)) {
-                long producerId = BatchHeader.getProducerId(batches, position);
-                if (TransactionBatches.isMarker(batches, position)) {
-                    openProducerIds.remove(producerId);
-                } else {
-                    openProducerIds.add(producerId);
-                }
-            }
+            found |= BatchHeader.getBaseOffset(batches, position) >= startOffset
+                    && TransactionBatches.isTransactional(batches, position)
+                    && !TransactionBatches.isMarker(batches, position);
         }
         return Futures.createCompleted();
     }

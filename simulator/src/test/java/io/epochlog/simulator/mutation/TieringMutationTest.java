@@ -67,7 +67,8 @@ final class TieringMutationTest {
                                     "replication.transaction.UploadedOutcome#findFor -> containsOffset", false))),
                     Map.entry(
                             "S19_PART_OF_TRANSACTION_IS_INSTALLED",
-                            List.of(Patch.overrideResult("tiering.TransactionScan#findProblem -> containsAll", true))),
+                            List.of(Patch.overrideResult(
+                                    "tiering.TransactionScan#searchBatches -> isTransactional", false))),
                     Map.entry(
                             "S7_DROP_IGNORES_LOST_OBJECT",
                             List.of(Patch.overrideResult("tiering.LocalDrops#applyCheck -> intact", true)))));

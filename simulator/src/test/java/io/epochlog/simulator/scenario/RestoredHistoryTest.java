@@ -223,13 +223,51 @@ final class RestoredHistoryTest {
         awaitCollection();
 
         restorable.restoreBackup(backup);
-        awaitProblem("inside a transaction");
+        awaitProblem(beginsBeforeBackup ? "the log ends inside a transaction" : "the later uploads hold transactions");
         restorable.forceElection(true);
         restorable.awaitHealth();
         client.initProducer("transfer", 2);
         produceRecords(1);
 
         assertBothTiersHaveExpectedRecords();
+    }
+
+    /** Nothing shows whether the transaction has records in another partition, or offsets of a group. */
+    @Test
+    void wholeTransactionFromAfterBackupNeedsOperatorsChoice() {
+        startCluster(UPLOADS, false);
+        Backup backup = restorable.createBackup();
+        RestoreClient.Producer transfer = client.initProducer("transfer", 2);
+        expectedValues.putAll(transfer.produceRecord());
+        transfer.endTransaction(true);
+        awaitCollection();
+
+        restorable.restoreBackup(backup);
+        awaitProblem("the later uploads hold transactions");
+        restorable.forceElection(false);
+        restorable.awaitHealth();
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    /** Reading the uploads takes longer than the bucket stays available. */
+    @Test
+    void scanOfUploadsContinuesAfterOutages() {
+        startCluster(UPLOADS, false);
+        Backup backup = restorable.createBackup();
+        produceRecords(300);
+        restorable.awaitUploads();
+        restorable.getBucket().setStopped(true);
+        restorable.restoreBackup(backup);
+
+        for (int count = 0; count < 60 && !restorable.getState().isEpochStarted(); count++) {
+            restorable.getBucket().setStopped(false);
+            restorable.getCluster().getSimulation().runForMs(500);
+            restorable.getBucket().setStopped(true);
+            restorable.getCluster().getSimulation().runForMs(2_100);
+        }
+
+        assertThat(restorable.getState().lastStart().startOffset()).isEqualTo(300);
     }
 
     /** The abandoned history has uploaded the first records of a transaction that is open in the backup, and has committed it. */
