@@ -12,6 +12,7 @@ import io.epochlog.systemtests.compatibility.SelectedRelease.Release;
 import io.epochlog.systemtests.faults.ClusterControl;
 import io.epochlog.systemtests.faults.VerifiedLoad;
 import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.TestProcess;
 import io.epochlog.systemtests.fixture.WireClient;
@@ -126,8 +127,7 @@ class RollingUpgradeTest {
                     "finalize-upgrade",
                     () -> control.runCommand("cluster", "finalize-upgrade").assertSuccess());
             appendAndReadBulkRecords();
-            runPreviousCommand("broker", "list");
-            runPreviousCommand("cluster", "verify", "--topic", BULK_TOPIC);
+            checkPreviousCommands();
 
             load.assertFailover("refused rollback of a broker", () -> {
                 program.selectRelease(Release.PREVIOUS);
@@ -153,7 +153,12 @@ class RollingUpgradeTest {
 
     /** The previous release never skips sequences, and must ignore the flag that a producer snapshot has for that. */
     private void storeSnapshotWithSkippedSequences() throws Exception {
-        fixture.getClients().createTopic(SKIPPED.topic(), 1);
+        // From feature version 4, deleted records would otherwise stay on disk.
+        fixture.getClients()
+                .createTopic(
+                        SKIPPED.topic(),
+                        1,
+                        previousFeatureVersion >= FeatureVersion.V4 ? Map.of("undelete.retention.ms", "0") : Map.of());
         assertThat(produceSequences(0, 5, 5)).containsExactly(0L, -1L, 1L);
         Uuid topicId;
         try (Admin admin = cluster.createAdmin()) {
@@ -204,12 +209,24 @@ class RollingUpgradeTest {
         appendAndReadBulkRecords();
     }
 
-    private void runPreviousCommand(String... arguments) {
-        new TestProcess(program.getHome() + "/bin/epochlog")
+    /** Releases before 0.4.0 would overlook hidden topics and shards, so their commands may not inspect the cluster. */
+    private void checkPreviousCommands() {
+        assertThat(runPreviousCommand("topic", "list").assertSuccess().output()).contains(BULK_TOPIC);
+        for (var result : List.of(
+                runPreviousCommand("broker", "list"), runPreviousCommand("cluster", "verify", "--topic", BULK_TOPIC))) {
+            if (previousFeatureVersion >= FeatureVersion.V4) {
+                result.assertSuccess();
+            } else {
+                result.assertFailure("use bin/epochlog of release");
+            }
+        }
+    }
+
+    private CommandResult runPreviousCommand(String... arguments) {
+        return new TestProcess(program.getHome() + "/bin/epochlog")
                 .addArguments(arguments)
                 .addArguments("--bootstrap-server", cluster.getBootstrapServers())
-                .run()
-                .assertSuccess();
+                .run();
     }
 
     private void restartNode(int nodeId) {
