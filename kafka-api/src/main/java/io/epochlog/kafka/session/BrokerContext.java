@@ -2,6 +2,7 @@ package io.epochlog.kafka.session;
 
 import io.epochlog.kafka.common.ImageRefresher;
 import io.epochlog.kafka.common.LeaderResolver;
+import io.epochlog.kafka.common.RefusedDeletions;
 import io.epochlog.kafka.common.TimerWheel;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.control.ControllerChannel;

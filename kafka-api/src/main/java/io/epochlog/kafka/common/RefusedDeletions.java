@@ -1,4 +1,4 @@
-package io.epochlog.kafka.session;
+package io.epochlog.kafka.common;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.api.PartitionLeader;
