@@ -134,8 +134,8 @@ class MessageFuzzTest {
                         new ControllerRequest.Reassign(partitionId, List.of(1, 2, 4)),
                         new ControllerRequest.CancelReassignment(partitionId),
                         new ControllerRequest.DeclareLost(new BrokerIncarnation(2, 1)))
-                .forEach(request -> messages.add(
-                        new BrokerMessage.Request(1, request, new RequestOrigin(1, 1_000, false, 1, false, 0, 0))));
+                .forEach(request -> messages.add(new BrokerMessage.Request(
+                        1, request, new RequestOrigin(1, 1_000, false, 1, false, 0, 0, false))));
         messages.add(new BrokerMessage.Propose(
                 1,
                 List.of(

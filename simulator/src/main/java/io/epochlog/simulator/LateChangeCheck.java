@@ -141,7 +141,13 @@ final class LateChangeCheck {
 
     private void abandonRequest(int brokerId, ApiMessage request) {
         SimulatedClient abandoningClient = new SimulatedClient(cluster, topicName);
-        abandoningClient.sendRequest(brokerId, new ApiVersionsRequestData(), 0, _ -> {});
+        abandoningClient.sendRequest(
+                brokerId,
+                new ApiVersionsRequestData()
+                        .setClientSoftwareName("apache-kafka-java")
+                        .setClientSoftwareVersion("3.9.1"),
+                3,
+                _ -> {});
         simulation.runForMs(random.nextInt(5, 50));
         long delayMs = random.nextInt(500, 3_000);
         arrivalMs = simulation.getNowMs() + delayMs;

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeOrder {
     private static final String ACL_REMOVALS = "the ACLs";
+    private static final String LOG_START_PREFIX = "the log start of partition=";
 
     private final ControllerState state;
     private final @Nullable RequestOrigin origin;
@@ -102,11 +103,7 @@ public final class ChangeOrder {
                     checkNotRecreated(add.topicId());
                 }
             }
-            // The leader compares a deletion up to the high watermark with the appends.
-            case ControllerRequest.DeleteRecords delete -> {
-                checkNotRecreated(delete.partitionId().topicId());
-                checkNotUndeleted(delete.partitionId().topicId());
-            }
+            case ControllerRequest.DeleteRecords delete -> addRecordDeletion(delete);
             case ControllerRequest.UndeleteRecords undelete ->
                 listTopicIds(undelete.startOffsets()).forEach(this::addUndeletion);
             case ControllerRequest.PurgeRecords purge ->
@@ -163,20 +160,35 @@ public final class ChangeOrder {
         });
     }
 
+    /** An explicit offset deletes the same records whenever it arrives, so it is not compared with other deletions. */
+    private void addRecordDeletion(ControllerRequest.DeleteRecords delete) {
+        checkNotRecreated(delete.partitionId().topicId());
+        checkNotUndeleted(delete.partitionId().topicId());
+        String resource = LOG_START_PREFIX + delete.partitionId();
+        if (delete.toHighWatermark()) {
+            addChange(resource, delete.offset());
+        } else {
+            recordChange(resource, delete.offset());
+        }
+    }
+
     /** A destructive setting must also follow the topic's creation, or it could delete records of a topic that its sender never saw. */
     private void addTopicSettings(ControllerRequest.AlterTopicSettings alter) {
         Topic topic = state.getImage().findTopic(alter.topicId());
         if (alter.validateOnly() || topic == null || topic.isHidden()) {
             return;
         }
+        allowOverride();
+        checkNotRecreated(topic.id());
         if (isDestructive(alter, topic.config())) {
+            // A client that has created the topic itself may alter it over any of its connections.
             checkUnchanged(describeTopic(topic.name()));
+            overridesSameClient &= origin != null && origin.overridesDestructively();
             checkNotUndeleted(topic.id());
-        } else {
-            allowOverride();
         }
         mergeValues(alter.settings(), alter.resetKeys())
-                .forEach((key, value) -> addTopicChange(topic.id(), "setting=" + key.strip(), value));
+                .forEach((key, value) ->
+                        addChange("setting=" + key.strip() + " of " + describeTopic(topic.name()), value));
     }
 
     /** The execution reports invalid settings, since a failed check would fail the request's other topics too. */
@@ -242,7 +254,7 @@ public final class ChangeOrder {
         recordChange(resource, value);
     }
 
-    /** Call only for a request whose late execution neither deletes records nor grants access. */
+    /** Lets the following keys ignore changes from the same address and {@code client.id}, if the broker has asked for that. */
     private void allowOverride() {
         overridesSameClient = origin != null && origin.overridesSameClient();
     }
@@ -258,7 +270,7 @@ public final class ChangeOrder {
                 ? RecentChanges.NO_CONNECTION
                 : origin.connectionId();
         records.add(new ControllerRecord.AddChange(
-                computeHash(resource),
+                hashResource(resource),
                 computeHash(value.toString()),
                 connectionId,
                 origin == null ? 0 : origin.clientHash(),
@@ -274,7 +286,7 @@ public final class ChangeOrder {
                         < state.getImage().getGeneration()) {
             throw createConflict(resource);
         }
-        return state.getRecentChanges().findConcurrentChange(computeHash(resource), origin);
+        return state.getRecentChanges().findConcurrentChange(hashResource(resource), origin);
     }
 
     private static Map<String, String> mergeValues(Map<String, String> values, List<String> resetKeys) {
@@ -304,6 +316,11 @@ public final class ChangeOrder {
     /** One key for all partitions, so that no request adds many keys. */
     private static String describeUndeletion(UUID topicId) {
         return "the undeleted records of topicId=" + topicId;
+    }
+
+    private static UUID hashResource(String resource) {
+        UUID hash = computeHash(resource);
+        return resource.startsWith(LOG_START_PREFIX) ? RecentChanges.createLogStartHash(hash) : hash;
     }
 
     private static UUID computeHash(String text) {

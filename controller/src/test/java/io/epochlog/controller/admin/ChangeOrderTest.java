@@ -307,7 +307,7 @@ class ChangeOrderTest {
     private RequestOrigin openConnection(boolean overridesSameClient, long deadlineMs) {
         cluster.runForMs(100);
         long imageIndex = cluster.getBroker(1).client.getImageIndexForNewConnection();
-        return new RequestOrigin(nextConnectionId++, imageIndex, false, 1, overridesSameClient, 0, deadlineMs);
+        return new RequestOrigin(nextConnectionId++, imageIndex, false, 1, overridesSameClient, 0, deadlineMs, false);
     }
 
     private void assertRefusedIf(boolean refused, RequestOrigin origin, ControllerRequest request) {

@@ -49,14 +49,19 @@ public final class DeleteRecordsHandler {
 
     public void handleRequest(Exchange exchange, DeleteRecordsRequestData request) {
         ChangeForwarder forwarder = new ChangeForwarder(exchange, request.timeoutMs());
+        DeletionBounds bounds = new DeletionBounds(exchange.getSession(), request, forwarder);
         // Only afterwards is the connection examined, so a shard that answers late cannot extend the deletion.
-        new DeletionBounds(exchange.getSession(), request, forwarder)
-                .selectOffsets(
-                        arrivalOffsets -> context.refreshImageIfAwaited(
-                                exchange,
-                                imageCurrent ->
-                                        executeRequest(exchange, request, imageCurrent, forwarder, arrivalOffsets)),
-                        () -> refuseRequest(exchange, request, forwarder));
+        bounds.selectOffsets(
+                arrivalOffsets -> {
+                    Consumer<Boolean> execution =
+                            imageCurrent -> executeRequest(exchange, request, imageCurrent, forwarder, arrivalOffsets);
+                    if (bounds.mayIncludeNewerRecords()) {
+                        context.confirmRequestAndRefreshImage(exchange, execution);
+                    } else {
+                        context.refreshImageIfAwaited(exchange, execution);
+                    }
+                },
+                () -> refuseRequest(exchange, request, forwarder));
     }
 
     private static void refuseRequest(Exchange exchange, DeleteRecordsRequestData request, ChangeForwarder forwarder) {

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.admin;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.ChangeForwarder;
@@ -20,20 +21,31 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTop
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /**
- * Chooses the offsets of one DeleteRecords request's deletions up to the high watermark. No record may be deleted that was appended
- * after the request can first have been sent. Immutable; each partition is examined on its owner's shard.
+ * Chooses the offsets of one DeleteRecords request's deletions up to the high watermark. For a client that repeats a refused request
+ * within the same call, no record is deleted that was appended after the request can first have been sent. Any other client's next
+ * call looks like that repetition, and would leave records, so it gets the high watermark on arrival. Immutable; each partition is examined on its owner's shard.
  */
 final class DeletionBounds {
     private final Session session;
     private final DeleteRecordsRequestData request;
     private final long earliestSendNanos;
     private final int clientHash;
+    private final boolean repeatsRequest;
 
     DeletionBounds(Session session, DeleteRecordsRequestData request, ChangeForwarder forwarder) {
         this.session = session;
         this.request = request;
         earliestSendNanos = forwarder.getEarliestSendNanos();
         clientHash = forwarder.computeClientHash();
+        repeatsRequest = session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT);
+    }
+
+    /** Returns whether the offsets can cover records that were appended after the request was sent. */
+    boolean mayIncludeNewerRecords() {
+        return !repeatsRequest
+                && request.topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .anyMatch(partition -> partition.offset() == DeleteRecordsRequest.HIGH_WATERMARK);
     }
 
     /**
@@ -64,7 +76,7 @@ final class DeletionBounds {
                     context.refusedDeletions().takeHighWatermark(leader, clientHash, earliestSendNanos);
             offsets.putIfAbsent(
                     leader,
-                    hasNewerRecords(leader, ageMs)
+                    repeatsRequest && hasNewerRecords(leader, ageMs)
                             ? refusedOffset
                             : OptionalLong.of(leader.getLog().getHighWatermark()));
         }

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
  * refused too. It may instead delete up to that offset, since all those records precede it. Confined to one shard.
  */
 public final class RefusedDeletions {
-    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** Java's backoff is at most about 1 s. A later request is likely to belong to another call. */
+    private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** R15. */
     private static final int MAX_ENTRY_COUNT = 50_000;

@@ -214,11 +214,14 @@ public final class MetadataHandler {
     /**
      * Clients send admin requests to the broker that is named as controller. Every live broker forwards them. All brokers name
      * the same one to non-Java clients, which keeps their requests on one connection: the controller refuses a change that conflicts
-     * with one from another connection, and they do not retry it.
+     * with one from another connection, and they do not retry it. kafka-python asks only once, and then needs no second connection.
      */
     private int chooseAdminBroker(MetadataImage image, Session session) {
         BrokerState self = image.findBroker(context.runtime().nodeId());
-        if (self != null && self.live() && session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)) {
+        if (self != null
+                && self.live()
+                && (session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)
+                        || session.getProfile().hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY))) {
             return self.identity().brokerId();
         }
         return image.getBrokers().stream()

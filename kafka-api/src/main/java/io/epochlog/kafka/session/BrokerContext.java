@@ -38,6 +38,9 @@ public record BrokerContext(
         ShardRouter shards) {
     private static final long MAX_CONTROLLER_TIMEOUT_MS = 120_000;
 
+    /** The FIN behind a retransmitted request follows within a round trip or one retransmission timeout. */
+    private static final long FIN_WAIT_MS = 500;
+
     public EventLoop getLoop() {
         return runtime.loop();
     }
@@ -52,6 +55,18 @@ public record BrokerContext(
                 callback.accept(imageCurrent);
             }
         });
+    }
+
+    /**
+     * Like {@link #refreshImageIfAwaited}, for a request that can delete later records without conflicting with any change. On an
+     * idle connection, its client may have given up on it, so its disconnect is awaited.
+     */
+    public void confirmRequestAndRefreshImage(Exchange exchange, Consumer<Boolean> callback) {
+        if (!exchange.getSession().mayHaveTimedOut(exchange)) {
+            refreshImageIfAwaited(exchange, callback);
+        } else {
+            getLoop().scheduleMs(FIN_WAIT_MS, () -> refreshImageIfAwaited(exchange, callback));
+        }
     }
 
     public MetadataImage getImage() {

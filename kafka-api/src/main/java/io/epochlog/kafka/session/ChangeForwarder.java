@@ -113,8 +113,8 @@ public final class ChangeForwarder {
 
     /**
      * kafka-python, aiokafka and sarama send changes over any of their connections, so their own changes conflict, and they repeat
-     * none. A request that neither deletes records nor grants access is executed if the connection stays open. The controller
-     * excludes the settings that delete records.
+     * none. A setting, a creation or the removal of a permission is executed if the connection stays open. The controller restricts
+     * that for settings that delete records.
      */
     private boolean canAwaitDisconnect(List<Change> changes) {
         return session.getProfile().hasBehavior(ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS)
@@ -174,7 +174,9 @@ public final class ChangeForwarder {
                                 computeClientHash(),
                                 overridesSameClient,
                                 checkedImageIndex,
-                                executionDeadlineMs),
+                                executionDeadlineMs,
+                                // kafka-python raises no error for a refused setting, and cannot be disconnected.
+                                session.getProfile().hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY)),
                         session::isClosed,
                         Math.max(1, replyDeadlineMs - context.getLoop().getMonotonicMs()),
                         callback);

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * object, because a second one would cost each request a cache miss. Confined to the state thread.
  */
 public abstract class ClientState implements ClientSession {
+    /** Below this delay, no client has given up on its request. */
+    private static final long MIN_CLIENT_TIMEOUT_MS = 1_000;
+
     final BrokerContext context;
     final SessionRegistry registry;
     final ClientConnection connection;
@@ -37,6 +40,8 @@ public abstract class ClientState implements ClientSession {
     private ClientProfile profile = ClientProfile.UNKNOWN;
     /** When the last answered request started, or when the connection was accepted. */
     private long lastAnsweredRequestMs;
+    /** The start of the last answered request that followed an idle period. */
+    private long lastIdleEndMs = Long.MIN_VALUE / 2;
     /** The index of the image when the last response was sent, or 0. */
     private long lastAnswerImageIndex;
     /** Since the last {@link #takeUsage}. */
@@ -74,6 +79,7 @@ public abstract class ClientState implements ClientSession {
         connectionId = previous.connectionId;
         profile = previous.profile;
         lastAnsweredRequestMs = previous.lastAnsweredRequestMs;
+        lastIdleEndMs = previous.lastIdleEndMs;
         lastAnswerImageIndex = previous.lastAnswerImageIndex;
     }
 
@@ -203,6 +209,15 @@ public abstract class ClientState implements ClientSession {
         return usage;
     }
 
+    /** Returns whether {@code exchange} ended an idle period, or may have been delayed together with the request that did. */
+    boolean mayHaveTimedOut(Exchange exchange) {
+        return followsIdlePeriod(exchange) || exchange.getStartMs() - lastIdleEndMs < MIN_CLIENT_TIMEOUT_MS;
+    }
+
+    private boolean followsIdlePeriod(Exchange exchange) {
+        return exchange.getStartMs() - lastAnsweredRequestMs >= MIN_CLIENT_TIMEOUT_MS;
+    }
+
     void recordFirstRequest(Exchange exchange) {
         clientId = exchange.getClientId();
         profile = profile.withFirstRequest(exchange.getApiKey(), exchange.getCorrelationId(), clientId);
@@ -216,6 +231,9 @@ public abstract class ClientState implements ClientSession {
 
     /** Call for each request, in the order of the responses. */
     void recordAnswer(Exchange exchange) {
+        if (followsIdlePeriod(exchange)) {
+            lastIdleEndMs = exchange.getStartMs();
+        }
         lastAnswerImageIndex = context.getImage().getIndex();
         lastAnsweredRequestMs = exchange.getStartMs();
         requestCount++;

@@ -14,6 +14,7 @@ import io.epochlog.runtime.codec.Since;
  * @param checkedImageIndex an index through which an earlier check found no conflict, or 0
  * @param deadlineMs the monotonic time from which the request must not be executed, or {@link #NO_DEADLINE}. It is on the broker's
  *     clock until the request is sent, and then on the controller's
+ * @param overridesDestructively whether {@code overridesSameClient} also lets a setting that deletes records replace another
  */
 public record RequestOrigin(
         long connectionId,
@@ -22,7 +23,8 @@ public record RequestOrigin(
         int clientHash,
         boolean overridesSameClient,
         long checkedImageIndex,
-        @Since(5) long deadlineMs) {
+        @Since(5) long deadlineMs,
+        @Since(5) boolean overridesDestructively) {
     /** Also what a controller reads from a broker of an earlier release. */
     public static final long NO_DEADLINE = 0;
 
@@ -32,7 +34,14 @@ public record RequestOrigin(
 
     public RequestOrigin withConnectionId(long newConnectionId) {
         return new RequestOrigin(
-                newConnectionId, imageIndex, checkOnly, clientHash, overridesSameClient, checkedImageIndex, deadlineMs);
+                newConnectionId,
+                imageIndex,
+                checkOnly,
+                clientHash,
+                overridesSameClient,
+                checkedImageIndex,
+                deadlineMs,
+                overridesDestructively);
     }
 
     /** Converts the deadline to a clock that is ahead by {@code offsetMs}. */
@@ -44,6 +53,7 @@ public record RequestOrigin(
                 clientHash,
                 overridesSameClient,
                 checkedImageIndex,
-                deadlineMs == NO_DEADLINE ? NO_DEADLINE : deadlineMs + offsetMs);
+                deadlineMs == NO_DEADLINE ? NO_DEADLINE : deadlineMs + offsetMs,
+                overridesDestructively);
     }
 }

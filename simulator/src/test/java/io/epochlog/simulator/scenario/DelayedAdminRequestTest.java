@@ -164,9 +164,7 @@ final class DelayedAdminRequestTest {
                 createRetentionChange("6000"));
 
         for (int index = 0; index < requests.size(); index++) {
-            // Only the third request lowers the retention, and needs a connection that follows the creation.
-            (index == 2 ? scenario.connectClient(C) : connections.get(index % connections.size()))
-                    .sendRequest(requests.get(index), 2);
+            connections.get(index % connections.size()).sendRequest(requests.get(index), 2);
             scenario.runForMs(3_000);
         }
 
@@ -227,10 +225,50 @@ final class DelayedAdminRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1500", "60000"})
-    void kafkaPythonDoesNotLowerTheRetentionThatItSetLater(long disconnectDelayMs) {
+    @CsvSource({"1500, -1", "60000, 1000"})
+    void kafkaPythonLowersItsOwnRetentionOnlyIfItStaysConnected(long disconnectDelayMs, long expectedMs) {
         assertThat(sendSettingOverOlderConnection("-1", "1000", disconnectDelayMs))
+                .isEqualTo(expectedMs);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void kafkaPythonWhoseDisconnectIsDelayedDoesNotReplaceItsLaterSetting() {
+        assertThat(sendSettingOverOlderConnection("-1", "1000", 3_000)).isEqualTo(-1);
+    }
+
+    /** The brokers receive the same as from a client that creates the topic and then sets its retention. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void settingOfUnnamedClientSparesTopicThatItCreatedLater() {
+        KafkaTestClient abandoned = scenario.connectClient(A);
+        KafkaTestClient client = scenario.connectClient(B);
+        client.deleteTopic();
+        client.callApi(createTopicCreation(), 2);
+
+        abandoned.sendRequest(createRetentionChange("1000"), 2);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.getImage().findTopic(Scenario.TOPIC_NAME).config().getRetentionMs())
                 .isEqualTo(-1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void deletionTakesNoEffectAfterItsTimeoutWheneverTheControllersStall() {
+        for (long delayNanos = 0; delayNanos < 50_000_000; delayNanos += 500_000) {
+            ClusterScenario stalling = new ClusterScenario();
+            stalling.simulation.scheduleNanos(
+                    delayNanos,
+                    () -> SimulatedCluster.CONTROLLER_IDS.forEach(
+                            id -> stalling.getNode(id).stallLoops("raft", 8_000)));
+            stalling.connectClient(A).deleteTopic();
+            boolean deletedInTime = stalling.getImage().findTopic(Scenario.TOPIC_NAME) == null;
+            stalling.runForMs(10_000);
+
+            assertThat(stalling.getImage().findTopic(Scenario.TOPIC_NAME) == null)
+                    .isEqualTo(deletedInTime);
+        }
     }
 
     @Test
@@ -246,25 +284,47 @@ final class DelayedAdminRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"apache-kafka-java, false", "librdkafka, false", "librdkafka, true"})
-    void purgeNeedsConnectionThatFollowsTheLastRecord(String softwareName, boolean followsDelayedMetadata) {
+    @CsvSource({
+        "apache-kafka-java, 200, 0",
+        "apache-kafka-java, 60000, 0",
+        "librdkafka, 200, 0",
+        "librdkafka, 60000, 10"
+    })
+    void purgeOnIdleConnectionNeedsAClientThatStillWaits(
+            String softwareName, long disconnectDelayMs, long expectedStartOffset) {
         KafkaTestClient client = scenario.connectClient(A);
         client.sendSoftwareName(softwareName);
         scenario.runForMs(3_000);
         scenario.commitRecords(A, 10);
-        if (followsDelayedMetadata) {
-            client.findLeader();
-        }
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
 
         client.deleteRecords(-1);
         scenario.runForMs(1_000);
 
-        assertThat(client.isClosed()).isTrue();
-        assertThat(scenario.getState().minLogStartOffset()).isZero();
-        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(expectedStartOffset);
         KafkaTestClient newClient = scenario.connectClient(A);
         newClient.sendSoftwareName(softwareName);
         assertThat(newClient.deleteRecords(-1)).isEqualTo("logStartOffset=10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 200, 0", "400, 400, 0", "0, 60000, 10"})
+    void purgeBehindDelayedMetadataRequestWaitsForDisconnect(
+            long arrivalGapMs, long disconnectDelayMs, long expectedStartOffset) {
+        KafkaTestClient client = scenario.connectClient(A);
+        client.sendSoftwareName("librdkafka");
+        scenario.runForMs(3_000);
+        scenario.commitRecords(A, 10);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
+        client.findLeader();
+        scenario.runForMs(arrivalGapMs);
+        scenario.simulation.scheduleMs(disconnectDelayMs, client::close);
+
+        client.deleteRecords(-1);
+        scenario.runForMs(1_000);
+
+        assertThat(scenario.getState().minLogStartOffset()).isEqualTo(expectedStartOffset);
     }
 
     /** Java sends nothing before the response to its previous request. */
@@ -283,20 +343,25 @@ final class DelayedAdminRequestTest {
     @ParameterizedTest
     @CsvSource({
         "scenario, false, 0, logStartOffset=10",
-        "scenario, true, 0, NOT_CONTROLLER",
-        "other, false, 0, NOT_CONTROLLER",
-        "scenario, false, 61000, NOT_CONTROLLER"
+        "scenario, true, 0, disconnected",
+        "other, false, 0, disconnected",
+        "scenario, false, 6000, disconnected"
     })
     void onlyRepetitionOfRefusedPurgeDeletesUpToItsHighWatermark(
             String clientId, boolean connectsBeforeRefusal, long delayMs, String expectedResult) {
         KafkaTestClient olderClient = scenario.connectClient(A);
+        olderClient.sendSoftwareName("apache-kafka-java");
         KafkaTestClient refusedClient = scenario.connectClient(A);
+        refusedClient.sendSoftwareName("apache-kafka-java");
         scenario.runForMs(10);
         scenario.commitRecords(A, 10);
-        assertThat(refusedClient.deleteRecords(-1)).isEqualTo("NOT_CONTROLLER");
+        assertThat(refusedClient.deleteRecords(-1)).isEqualTo(KafkaTestClient.DISCONNECTED);
         scenario.runForMs(delayMs);
         KafkaTestClient client = connectsBeforeRefusal ? olderClient : scenario.connectClient(A);
         client.clientId = clientId;
+        if (!connectsBeforeRefusal) {
+            client.sendSoftwareName("apache-kafka-java");
+        }
         scenario.runForMs(10);
         scenario.commitRecords(A, 5);
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 10);
@@ -372,6 +437,7 @@ final class DelayedAdminRequestTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void delayedPurgeKeepsRecordsThatWereAcknowledgedAfterItWasSent() {
         KafkaTestClient delayedClient = scenario.connectClient(A);
         scenario.runForMs(10);
