@@ -55,7 +55,7 @@ A Produce outside a transaction gains a few field checks, which were not measure
 | Row | Verdict |
 |---|---|
 | L1, late DeleteGroups or OffsetDelete | Fixed |
-| L6, late Produce or TxnOffsetCommit | Fixed after an abort. Open after a commit that ignored a failed send: refusing there would cost every transaction a retry |
+| L6, late Produce or TxnOffsetCommit | Fixed after an abort, [except for KafkaJS](bug-refusal-after-abort-loses-kafkajs-records.md). Open after a commit that ignored a failed send: refusing there would cost every transaction a retry |
 | L7, a multiplexing proxy | No fix exists: the broker sees one connection for the abandoned request and its successors, and the bytes are those of a current request |
 | New: EndTxn version 1 of an unnamed client that is not KafkaJS, sent to a broker that becomes the coordinator later | Open. Refusing it stops KafkaJS for good, and the two look the same |
 | L2 to L5, X1, R11, R12 | These concern the controller, and have their own entry |

@@ -4,6 +4,7 @@ import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TransactionService;
 import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
+import io.epochlog.kafka.client.LateRequestAnswer;
 import io.epochlog.kafka.produce.InitProducerIdHandler;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.OrderedRequest;
@@ -16,7 +17,6 @@ import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestContext;
@@ -46,22 +46,22 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
                     new ExchangeClient(
                             exchange,
                             new OrderedRequest(
-                                    exchange,
-                                    request.header().apiKey(),
-                                    findRetryKey(exchange.getSession().getProfile(), request.body())),
+                                    exchange, request.header().apiKey(), findRetryKey(exchange, request.body())),
                             request.createContext(exchange),
                             producerIds));
         };
     }
 
     /** A connection belongs to one producer, which has at most one request of each of these APIs in flight. */
-    private static @Nullable OrderKey findRetryKey(ClientProfile profile, ApiMessage request) {
-        return profile.hasBehavior(
-                        request instanceof TxnOffsetCommitRequestData
-                                ? ClientBehavior.DISCONNECTS_AFTER_TIMEOUT
-                                : ClientBehavior.HANGS_AFTER_DISCONNECT)
-                ? OrderKey.createKey(ApiKeys.forId(request.apiKey()))
-                : null;
+    private static @Nullable OrderKey findRetryKey(Exchange exchange, ApiMessage request) {
+        ClientProfile profile = exchange.getSession().getProfile();
+        ApiKeys apiKey = ApiKeys.forId(request.apiKey());
+        // A disconnect after each abort would also fail the Produce requests that KafkaJS has on the same connection.
+        boolean retriesOnSameConnection = apiKey == ApiKeys.TXN_OFFSET_COMMIT
+                ? profile.hasBehavior(ClientBehavior.DISCONNECTS_AFTER_TIMEOUT)
+                        || LateRequestAnswer.failsAfterDisconnect(apiKey, exchange.getVersion(), profile)
+                : profile.hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT);
+        return retriesOnSameConnection ? OrderKey.createKey(apiKey) : null;
     }
 
     private record ExchangeClient(

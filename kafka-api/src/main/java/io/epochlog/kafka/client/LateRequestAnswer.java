@@ -14,7 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 public record LateRequestAnswer(Errors error, boolean sendsResponse, boolean closesConnection) {
     private static final Errors DEFAULT_ERROR = Errors.COORDINATOR_LOAD_IN_PROGRESS;
 
-    public static final LateRequestAnswer ERROR_ONLY = new LateRequestAnswer(DEFAULT_ERROR, true, false);
+    private static final int KAFKAJS_PRODUCE_VERSION = 7;
 
     /** The highest versions of KafkaJS, for the requests that it does not repeat after a disconnect. */
     private static final Map<ApiKeys, Integer> KAFKAJS_VERSIONS =
@@ -52,7 +52,16 @@ public record LateRequestAnswer(Errors error, boolean sendsResponse, boolean clo
         return isAdministrative(apiKey) && profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY);
     }
 
-    private static boolean failsAfterDisconnect(ApiKeys apiKey, short version, ClientProfile profile) {
+    /**
+     * After any failure of one leader, KafkaJS partitions the records of a {@code send()} again, which can lose and duplicate some. That is
+     * worse than a late batch. A reopened connection of it can resemble kafka-python's, so every unnamed client counts.
+     */
+    public static boolean mayRefuseBatch(short produceVersion, ClientProfile profile) {
+        return produceVersion != KAFKAJS_PRODUCE_VERSION
+                || !profile.getSoftware().name().isEmpty();
+    }
+
+    public static boolean failsAfterDisconnect(ApiKeys apiKey, short version, ClientProfile profile) {
         return profile.hasBehavior(ClientBehavior.MAY_FAIL_AFTER_DISCONNECT)
                 && KAFKAJS_VERSIONS.getOrDefault(apiKey, -1) == version;
     }

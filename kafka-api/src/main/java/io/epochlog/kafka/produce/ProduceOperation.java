@@ -2,6 +2,7 @@ package io.epochlog.kafka.produce;
 
 import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
+import io.epochlog.kafka.client.LateRequestAnswer;
 import io.epochlog.kafka.client.ProducerPacer;
 import io.epochlog.kafka.codec.CurrentLeader;
 import io.epochlog.kafka.codec.ProduceRequestReader;
@@ -301,9 +302,10 @@ final class ProduceOperation implements ResponseFrame {
             transactional = transactionalId != null && TransactionBatches.isTransactional(batch, batch.position());
             if (transactional) {
                 exchange.getSession().getMetadataRequestState().markCoordinatorClient();
-                orderedRequest = epochPerTransaction
-                        ? null
-                        : new OrderedRequest(exchange, ApiKeys.PRODUCE, findRetryKey(entry.topic()));
+                orderedRequest =
+                        epochPerTransaction || !LateRequestAnswer.mayRefuseBatch(exchange.getVersion(), profile)
+                                ? null
+                                : new OrderedRequest(exchange, ApiKeys.PRODUCE, findRetryKey(entry.topic()));
             }
             if (entry.routes() != null && entry.routes().hasPartition(partitionIndex)) {
                 routeBatch(entry.routes(), batch);

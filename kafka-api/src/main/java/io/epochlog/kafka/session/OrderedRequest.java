@@ -26,7 +26,7 @@ public final class OrderedRequest implements RequestSource {
      * the same connection proves just as well that the client still waits, if the client would have disconnected otherwise.
      *
      * @param retryKey is equal only for requests of which the client has at most one in flight, such as a batch and its retries;
-     *     null unless the client disconnects after a timeout
+     *     null unless the client repeats it on one connection only after a response
      */
     public OrderedRequest(Exchange exchange, ApiKeys apiKey, @Nullable OrderKey retryKey) {
         this.exchange = exchange;
@@ -60,10 +60,8 @@ public final class OrderedRequest implements RequestSource {
         boolean awaitsRetry = retryKey != null
                 && session.getChangeOrigin()
                         .tryAwaitRetry(retryKey, context.getLoop().getMonotonicNanos());
-        LateRequestAnswer answer = awaitsRetry
-                ? LateRequestAnswer.ERROR_ONLY
-                : LateRequestAnswer.selectAnswer(apiKey, exchange.getVersion(), session.getProfile());
-        if (answer.closesConnection()) {
+        LateRequestAnswer answer = LateRequestAnswer.selectAnswer(apiKey, exchange.getVersion(), session.getProfile());
+        if (answer.closesConnection() && !awaitsRetry) {
             exchange.closeConnectionAfterCompletion(answer.sendsResponse());
         }
         return answer.error();

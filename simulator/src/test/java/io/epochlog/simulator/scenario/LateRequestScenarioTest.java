@@ -84,9 +84,10 @@ final class LateRequestScenarioTest {
         "OFFSET_COMMIT, 8, scenario, , true",
         "INIT_PRODUCER_ID, 1, kafkajs, COORDINATOR_LOAD_IN_PROGRESS, true",
         "INIT_PRODUCER_ID, 4, sarama, , true",
+        "PRODUCE, 7, kafkajs, NONE, false",
         "JOIN_GROUP, 5, kafkajs, NOT_COORDINATOR, true",
-        "TXN_OFFSET_COMMIT, 1, kafkajs, UNKNOWN_TOPIC_OR_PARTITION, true",
-        "TXN_OFFSET_COMMIT, 1, producer-1, UNKNOWN_TOPIC_OR_PARTITION, true",
+        "TXN_OFFSET_COMMIT, 1, kafkajs, UNKNOWN_TOPIC_OR_PARTITION, false",
+        "TXN_OFFSET_COMMIT, 1, producer-1, UNKNOWN_TOPIC_OR_PARTITION, false",
         "TXN_OFFSET_COMMIT, 2, sarama, COORDINATOR_LOAD_IN_PROGRESS, true",
         "TXN_OFFSET_COMMIT, 0, kafka-python-producer-1, NONE, false",
         "TXN_OFFSET_COMMIT, 2, kafka-python-producer-1, NONE, false",
@@ -95,7 +96,7 @@ final class LateRequestScenarioTest {
     })
     void answerSuitsTheClient(ApiKeys api, short version, String clientId, Errors expectedError, boolean closed) {
         Conflict conflict = createConflict(api);
-        KafkaTestClient client = producer.connectCoordinator();
+        KafkaTestClient client = scenario.connectClient(findReceiverId(api));
         client.clientId = clientId;
         conflict.laterChange().run();
 
@@ -246,6 +247,21 @@ final class LateRequestScenarioTest {
         producer.endTransaction(true);
 
         assertThat(producer.readCommitted(0)).containsExactly("first");
+    }
+
+    /** KafkaJS can lose and duplicate records when it retries, so none of its batches is refused. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void batchThatKafkaJsAbandonedBeforeAbortingJoinsNoLaterTransaction() {
+        Conflict conflict = createConflict(ApiKeys.PRODUCE);
+        KafkaTestClient abandoned = scenario.connectClient(A);
+        conflict.laterChange().run();
+
+        abandoned.sendRequest(conflict.request(), 7);
+        scenario.runForMs(500);
+        producer.endTransaction(true);
+
+        assertThat(producer.readCommitted(0)).isEmpty();
     }
 
     /** The new coordinator receives the same as from KafkaJS, which cannot repeat a refused EndTxn. */
