@@ -14,5 +14,5 @@ Meanwhile the log answers repairs: through the broker's other shards (`SiblingSt
 
 **Test.** `LastCopyTest`. Seeds with shards damage one batch on all brokers but one, and move that replica. The mutation `R12_MOVED_LOG_IS_DELETED_AT_ONCE` fails 2 of 60 such seeds.
 
-**Cost.** A moving replica takes space on both shards until it is rebuilt. Each replica that leaves a broker costs one more read of the log on one member,
-without the throttle, one log at a time for each releasing store. That read was not timed. While no member runs 0.5.0, the log stays.
+**Cost.** A moving replica stays out of the ISR for longer. Each replica that leaves a shard or broker costs one more read of the log on one member,
+without the throttle, one log at a time for each releasing store. That read was not timed. While no member runs 0.5.0, the log stays, so a move then takes space on both shards.

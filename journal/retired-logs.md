@@ -4,13 +4,15 @@
 
 | Option | Result, by reading unless it was built |
 |---|---|
-| Keep a moved log until its rebuild is complete | Built. The rebuild reads and checks every batch, so it costs no further read. Alone it covers no removed replica, and has no exit if both shards share a file system that fills |
+| Keep a moved log until its rebuild is complete | Built first. The rebuild reads and checks every batch, so it costs no further read. Alone it covers no removed replica, and has no exit if both shards share a file system that fills |
 | Verify two replicas before the controller takes the step | It needs new replicated state, and misses a move off an offline shard and a broker that returns |
 | The former replica fetches every range through the repair protocol | No new message, but it sends the whole log over the network, and never ends once the member has pruned the epochs |
 | A member reads its own log, and answers with an offset | Built. It is stateless, 64 MiB at most for each request, and independent of the requester's history |
 | Skip that read if the reassignment added a replica | Not built. A returning broker cannot tell from the metadata, and the added replica can have reused an old log |
 
-**Choice.** A moved log waits for its rebuild, and is verified instead only while its store is low on space. Every other log is verified.
+**Choice.** Every log is verified, and the rebuild of a moved one waits for that, unless five requests have failed or writes need the replica.
+The first version let a moved log wait for its rebuild, and verified it only once its store was low on space. An independent tester (a model) showed that this
+filled a shared disk, which purged a deleted topic and refused writes (`shard-move-purges-deleted-topic`): the purge starts at the same threshold. Waiting only for the deletion of the log was not enough, since its files stayed for another 5 s; the rebuild now waits for those too. `LastCopyTest.moveNeverStoresTheRecordsTwice` covers it.
 The request is a flag of `ReadRange`, because a connection encodes its first message in every version. A member of 0.4.0 ignores the flag and verifies nothing.
 
 The truncation to the lineage still comes first, so that `quarantine restore` does not wait for a rebuild. It runs once for each epoch while the log is kept.

@@ -180,7 +180,8 @@ public final class ReplicaManager implements LocalReplicas {
                         retentionChannel,
                         remoteStorage,
                         metrics,
-                        shared.activities),
+                        shared.activities,
+                        shared.logHolders),
                 shared.logHolders,
                 transactionParticipants,
                 leader -> leadershipListeners.forEach(listener -> listener.accept(leader)));

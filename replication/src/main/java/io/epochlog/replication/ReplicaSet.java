@@ -226,6 +226,9 @@ final class ReplicaSet {
         } else {
             unassignedIds.add(partitionId);
             PartitionLog log = context.store().findLog(partitionId);
+            if (log != null && !LineageTruncation.isRequiredToDelete(log, state)) {
+                retiredLogs.addLog(partitionId);
+            }
             if (log == null
                     || !LineageTruncation.isRequiredToDelete(log, state)
                     || retiredLogs.isTruncated(partitionId, state.epoch())) {
@@ -376,8 +379,11 @@ final class ReplicaSet {
                 && (state == null || retiredLogs.requestDeletion(partitionId, state))) {
             replicas.remove(partitionId);
             context.continuousIds().remove(partitionId);
-            retiredLogs.removeLog(partitionId);
             guard.deleteLog(partitionId);
+            retiredLogs.recordDeletion(
+                    partitionId,
+                    state != null
+                            && state.replicas().contains(context.identity().brokerId()));
         }
     }
 

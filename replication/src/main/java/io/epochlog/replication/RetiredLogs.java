@@ -20,12 +20,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * R12: keeps a log that the metadata no longer assigns to this store until its records are known to be intact elsewhere. ISR
- * membership does not show that, because damage is found only by a read. Either this broker has rebuilt the replica on another
- * shard, or ISR members read their copies, one log at a time. Meanwhile the log is a source of repairs. Confined to the state thread.
+ * membership does not show that, because damage is found only by a read. ISR members read their copies, one log at a time, unless this
+ * broker has rebuilt the replica on another shard. Meanwhile the log is a source of repairs. Confined to the state thread.
  */
 final class RetiredLogs {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredLogs.class);
     private static final long RETRY_INTERVAL_MS = 1_000;
+    private static final int FAILURES_UNTIL_REBUILD = 5;
     private static final int FAILURES_UNTIL_WARNING = 30;
 
     private final ReplicationContext context;
@@ -45,6 +46,13 @@ final class RetiredLogs {
     RetiredLogs(ReplicationContext context, Consumer<PartitionId> verificationListener) {
         this.context = context;
         this.verificationListener = verificationListener;
+    }
+
+    /** Starts the verification. A rebuild on another shard waits for it, since both logs may not fit on one disk. */
+    void addLog(PartitionId partitionId) {
+        if (progressByPartition.putIfAbsent(partitionId, new Progress()) == null) {
+            context.logHolders().setVerifying(partitionId, true);
+        }
     }
 
     /** Returns whether the log may be deleted, and otherwise schedules its verification. */
@@ -69,13 +77,25 @@ final class RetiredLogs {
         return progress != null && progress.truncatedEpoch == epoch;
     }
 
-    /** Call when the log is deleted, or assigned to this store again. */
+    /** Call after the log's deletion. {@code moved} tells whether another shard rebuilds it. */
+    void recordDeletion(PartitionId partitionId, boolean moved) {
+        if (moved && progressByPartition.remove(partitionId) != null) {
+            context.store().reclaimSpace(() -> allowRebuild(partitionId));
+        } else {
+            removeLog(partitionId);
+        }
+    }
+
+    /** Call when the log is assigned to this store again. */
     void removeLog(PartitionId partitionId) {
-        progressByPartition.remove(partitionId);
+        if (progressByPartition.remove(partitionId) != null) {
+            allowRebuild(partitionId);
+        }
     }
 
     void close() {
         closed = true;
+        progressByPartition.keySet().forEach(this::allowRebuild);
     }
 
     /** Sends the next request, unless one is in flight. Call it regularly. */
@@ -101,11 +121,7 @@ final class RetiredLogs {
         PartitionState state = image.findPartition(partitionId);
         PartitionLog log = context.store().findLog(partitionId);
         if (state == null || log == null || progress.verifiedOffset >= log.getLogEndOffset()) {
-            return;
-        }
-        // The rebuild on another shard reads every record too, but it can need the space of this log.
-        if (state.replicas().contains(context.identity().brokerId())
-                && !context.store().isSpaceLow()) {
+            allowRebuild(partitionId);
             return;
         }
         // Followers first, because the leader also serves consumers.
@@ -136,7 +152,9 @@ final class RetiredLogs {
         if (progress.equals(progressByPartition.get(partitionId))) {
             if (verifiedOffset > range.startOffset()) {
                 progress.verifiedOffset = Math.max(progress.verifiedOffset, verifiedOffset);
-                progress.dueMs = 0;
+                progress.dueMs = verifiedOffset < range.endOffset()
+                        ? 0
+                        : context.getLoop().getMonotonicMs() + RETRY_INTERVAL_MS;
             } else {
                 progress.dueMs = context.getLoop().getMonotonicMs() + RETRY_INTERVAL_MS;
                 progressByPartition.putLast(partitionId, progress);
@@ -149,8 +167,14 @@ final class RetiredLogs {
         verifyNextLog();
     }
 
-    private static void recordFailure(PartitionId partitionId, Progress progress) {
-        if (++progress.failureCount == FAILURES_UNTIL_WARNING) {
+    private void allowRebuild(PartitionId partitionId) {
+        context.logHolders().setVerifying(partitionId, false);
+    }
+
+    private void recordFailure(PartitionId partitionId, Progress progress) {
+        if (++progress.failureCount == FAILURES_UNTIL_REBUILD) {
+            allowRebuild(partitionId);
+        } else if (progress.failureCount == FAILURES_UNTIL_WARNING) {
             LOG.warn(
                     "Keeping the unassigned log of partition={}: no in-sync replica has confirmed an intact copy of offset={}",
                     partitionId,

@@ -316,6 +316,12 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public void reclaimSpace(Runnable callback) {
+        journal.getCheckpointer().awaitCleanup(callback);
+        journal.getCheckpointer().requestCheckpoint(() -> {});
+    }
+
+    @Override
     public void awaitVerifiedLog(
             PartitionId partitionId,
             boolean readsAllRecords,

@@ -42,7 +42,8 @@ public record ReplicationContext(
         RetentionChannel retentionChannel,
         @Nullable RemoteStorage remoteStorage,
         ReplicationMetrics metrics,
-        ShardActivities activities) {
+        ShardActivities activities,
+        LogHolders logHolders) {
     public EventLoop getLoop() {
         return runtime.loop();
     }

@@ -6,6 +6,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionFollower;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.clock.MedianClock;
 import io.epochlog.replication.common.PrefetchBatch;
 import io.epochlog.replication.common.ReplicationContext;
@@ -459,6 +460,15 @@ public final class Follower extends PrefetchBatch.Target implements Role {
             return;
         }
         phase = new Verifying();
+        // R12: the log that this one replaces on another shard is deleted first.
+        if (context.logHolders().isVerifying(log.getPartitionId()) && !isRequiredForWrites()) {
+            context.getLoop().scheduleMs(ReplicationSettings.TICK_INTERVAL_MS, () -> {
+                if (phase instanceof Verifying) {
+                    beginFetching();
+                }
+            });
+            return;
+        }
         context.store()
                 .awaitVerifiedLog(
                         log.getPartitionId(),

@@ -29,9 +29,9 @@ final class UnverifiedAssumptionMutationTest {
         MOVED_LOG_ANSWERS_NO_REPAIR(
                 "LastCopyTest#movedLogRepairsTheOtherReplicasBeforeItsDeletion",
                 Patch.overrideResult("replication.repair.SiblingStores#selectCopy -> hasFirstBatch", true)),
-        MOVED_LOG_IGNORES_A_FULL_DISK(
-                "LastCopyTest#movedLogIsVerifiedAndDeletedIfItsDiskFillsBeforeTheRebuild",
-                Patch.overrideResult("replication.RetiredLogs#requestVerification -> isSpaceLow", false)),
+        REBUILD_PRECEDES_THE_DELETION(
+                "LastCopyTest#moveNeverStoresTheRecordsTwice",
+                Patch.overrideResult("replication.follower.Follower#beginFetching -> isVerifying", false)),
         STORE_BEHIND_ITS_PROOF_IS_CREDIBLE(
                 "LastCopyTest#disksBehindTheirProofsAwaitAForcedElection",
                 Patch.overrideResult("controller.election.Credibility#isStoreLost -> behindProof", false)),

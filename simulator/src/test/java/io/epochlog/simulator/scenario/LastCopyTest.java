@@ -38,7 +38,8 @@ final class LastCopyTest {
 
         startMove(0, 0, 0, 1);
 
-        scenario.waitUntil(() -> listHolders(D).equals(List.of(1)));
+        scenario.waitUntil(
+                () -> listHolders(D).equals(List.of(1)) && scenario.listIsr().contains(D));
         assertIntactLogs(D, A, B, C);
     }
 
@@ -53,7 +54,8 @@ final class LastCopyTest {
 
         restartBroker(D, List.of());
 
-        scenario.waitUntil(() -> listHolders(D).equals(List.of(0)));
+        scenario.waitUntil(
+                () -> listHolders(D).equals(List.of(0)) && scenario.listIsr().contains(D));
         assertIntactLogs(D);
     }
 
@@ -101,6 +103,25 @@ final class LastCopyTest {
 
         scenario.waitUntil(() -> listHolders(D).equals(List.of(1)));
         assertThat(scenario.listIsr()).containsExactly(A, B, C);
+    }
+
+    @Test
+    void moveNeverStoresTheRecordsTwice() {
+        commitToSegments(0);
+        // The verification at this member then takes longer than a rebuild from the leader.
+        List.of(A, B, C).stream()
+                .filter(brokerId -> brokerId != scenario.getLeaderId())
+                .forEach(brokerId -> scenario.simulation.getNetwork().setLinkDelayNanos(D, brokerId, 200_000_000));
+        BrokerNode node = scenario.getBroker(D).node();
+        scenario.simulation.addStepHook(() -> assertThat(listHolders(D))
+                .filteredOn(shardIndex ->
+                        node.getStore(shardIndex).findLog(PARTITION_ID).getLogEndOffset() > 0)
+                .hasSizeLessThan(2));
+
+        startMove(0, 0, 0, 1);
+
+        scenario.waitUntil(
+                () -> listHolders(D).equals(List.of(1)) && scenario.listIsr().contains(D));
     }
 
     @Test

@@ -54,6 +54,9 @@ public interface LogStore {
     /** Deletes a log and its files, if it exists. The same partition can be created again at once. */
     void deleteLog(PartitionId partitionId);
 
+    /** Deletes the files of the deleted logs without the usual delay, and then runs {@code callback}. */
+    void reclaimSpace(Runnable callback);
+
     /**
      * Runs {@code callback}, possibly inside the call, once the files that the log had at start-up are verified, and its
      * damage is repaired as far as broker {@code sourceId} has the records. It can be dropped once a later call for the log is made.
