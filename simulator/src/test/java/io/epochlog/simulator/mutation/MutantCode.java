@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -47,6 +48,11 @@ public final class MutantCode {
 
     public static CompletableFuture<Boolean> reportPresent(Object objects, Object name) {
         return completedFuture(true);
+    }
+
+    public static CompletableFuture<Optional<Object>> reportIntact(
+            Object checks, Object range, Object cache, Object format) {
+        return completedFuture(Optional.of(range));
     }
 
     public static CompletableFuture<Void> skipDurability(Object commits, Object pointer) {

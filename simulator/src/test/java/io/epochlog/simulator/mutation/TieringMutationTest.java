@@ -19,6 +19,14 @@ final class TieringMutationTest {
             MutantCode.class,
             Map.ofEntries(
                     Map.entry(
+                            "S19_MARKER_IS_NOT_SUPERSEDED",
+                            List.of(Patch.redirectCall(
+                                    "tiering.PointerAdoption#supersedeMarker -> rewriteRoot", "skipCall"))),
+                    Map.entry(
+                            "S7_CHECKS_TRUST_CACHED_INDEX",
+                            List.of(Patch.redirectCall(
+                                    "tiering.ObjectChecks#checkRoot -> readIndexObject", "reportIntact"))),
+                    Map.entry(
                             "S5_COMMIT_IGNORES_EPOCH_AND_PARENT",
                             List.of(Patch.overrideResult(
                                     "controller.admin.RemoteOperations#commitPointer -> isCurrent", true))),
@@ -86,7 +94,9 @@ final class TieringMutationTest {
         "S18_FOREIGN_CLAIMS_EXPIRE, SharedBucketTest, copyDeletesNothingOfStoppedOriginalThatHasAdvanced, false",
         "S18_ADOPTION_TRUSTS_EPOCH, SharedBucketTest, copyDoesNotAdoptOtherRecordsOfEqualEpoch, false",
         "S19_PART_OF_TRANSACTION_IS_INSTALLED, RestoredHistoryTest, restoreCommitsNoPartOfTransaction, false",
-        "S7_DROP_IGNORES_LOST_OBJECT, LostObjectTest, lostDataObjectIsReplacedBeforeDrop, false"
+        "S7_DROP_IGNORES_LOST_OBJECT, LostObjectTest, lostDataObjectIsReplacedBeforeDrop, false",
+        "S7_CHECKS_TRUST_CACHED_INDEX, LostObjectTest, lostRootIsReplacedBeforeDrop, false",
+        "S19_MARKER_IS_NOT_SUPERSEDED, RestoredHistoryTest, abandonedMarkerIsSupersededWithoutNewRecords, false"
     })
     void scenarioDetectsMutation(String mutationName, String className, String methodName, boolean argument)
             throws ReflectiveOperationException {

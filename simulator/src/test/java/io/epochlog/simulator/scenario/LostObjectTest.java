@@ -22,8 +22,6 @@ final class LostObjectTest {
     /** A leader that is elected after the loss has no cached copy. */
     @ParameterizedTest(name = "keyPattern={0}, changesLeader={1}")
     @CsvSource({
-        ".*root,false",
-        ".*root,true",
         ".*page1,false",
         ".*page1,true",
         ".*page2,true",
@@ -47,6 +45,12 @@ final class LostObjectTest {
     @ValueSource(booleans = {false, true})
     void lostDataObjectIsReplacedBeforeDrop(boolean changesLeader) {
         lostObjectsAreReplacedBeforeDrop(".*/0{19}-.*data", changesLeader);
+    }
+
+    @ParameterizedTest(name = "changesLeader={0}")
+    @ValueSource(booleans = {false, true})
+    void lostRootIsReplacedBeforeDrop(boolean changesLeader) {
+        lostObjectsAreReplacedBeforeDrop(".*root", changesLeader);
     }
 
     @ParameterizedTest(name = "suffix={0}")

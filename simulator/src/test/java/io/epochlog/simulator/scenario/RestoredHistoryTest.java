@@ -130,6 +130,22 @@ final class RestoredHistoryTest {
         assertBothTiersHaveExpectedRecords();
     }
 
+    @ParameterizedTest(name = "beforeFinalization={0}")
+    @ValueSource(booleans = {false, true})
+    void abandonedMarkerIsSupersededWithoutNewRecords(boolean beforeFinalization) {
+        startCluster(Map.of(), beforeFinalization);
+        Backup backup = restorable.createBackup();
+        restorable.alterSettings(UPLOADS);
+        uploadAbandonedRecords(10);
+        restoreBackup(backup);
+
+        restorable.alterSettings(UPLOADS);
+        restorable.claimBucket();
+        awaitCollection();
+
+        assertThat(restorable.getBucket().getObjects().keySet()).noneMatch(key -> key.endsWith(".data"));
+    }
+
     @ParameterizedTest(name = "purgeOffset={0}")
     @ValueSource(longs = {15, 20})
     void purgeAfterBackupDeletesNoRestoredRecord(long purgeOffset) {
