@@ -22,3 +22,5 @@ Pending offsets whose marker a forced election of `__consumer_offsets` removed a
 **Tests.** `TransactionForcedElectionTest`. The checker's exemption is gone, and a simulated operator uses the application's evidence. A mutation that only trusted every identity survived 50 seeds.
 The one that aborts as 0.4.0 did, `FORCED_ELECTION_GUESSES_OUTCOME`, is detected by 1 of 40.
 The operator also serves seeds that force the offsets log, where simulated producers now accept the documented `INVALID_PRODUCER_ID_MAPPING` as fencing.
+A model's review found both too lenient. The operator now ends only what the leader has reported as unknown, and both act only for producer IDs from before the election of their own offsets partition.
+Transactions open at a restore's gap stay included, since the leader treats that gap like a forced election's.

@@ -7,6 +7,7 @@ import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.check.TransactionChecker;
 import io.epochlog.simulator.client.ClientActor;
 import io.epochlog.simulator.client.ReadCommittedActor;
+import io.epochlog.simulator.client.RegistrationLosses;
 import io.epochlog.simulator.client.TransactionalActor;
 import io.epochlog.simulator.client.UnknownOutcomeOperator;
 import io.epochlog.simulator.cluster.SimulatedCluster;
@@ -42,10 +43,11 @@ final class TransactionWorkload {
             SimulatedCluster cluster, Topic topic, ReplicaChecker replicas, boolean withRacks) {
         cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, OFFSETS_PARTITION_COUNT, Map.of());
         TransactionChecker checker = new TransactionChecker();
+        RegistrationLosses losses = new RegistrationLosses(cluster);
         List<ClientActor> actors = new ArrayList<>();
-        actors.add(new TransactionalActor(cluster, topic, checker, 1));
-        actors.add(new TransactionalActor(cluster, topic, checker, 2));
-        actors.add(new UnknownOutcomeOperator(cluster, topic, checker));
+        actors.add(new TransactionalActor(cluster, topic, checker, losses, 1));
+        actors.add(new TransactionalActor(cluster, topic, checker, losses, 2));
+        actors.add(new UnknownOutcomeOperator(cluster, topic, checker, losses));
         for (int index = 0; index < TransactionalActor.countWrittenPartitions(topic); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);
             actors.add(new ReadCommittedActor(

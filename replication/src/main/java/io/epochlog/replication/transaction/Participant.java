@@ -80,6 +80,10 @@ final class Participant {
         return !transactions.isComplete() && loop.getMonotonicMs() - lastCompleteMs >= RECOMPUTATION_TIMEOUT_MS;
     }
 
+    boolean isOutcomeUnknown(TransactionRange open) {
+        return unknownOutcomeOffsets.contains(open.firstOffset());
+    }
+
     void submitBatch(TransactionalBatch batch) {
         ProducerIdentity producer = batch.getProducer();
         Verification running = verificationsByProducerId.get(producer.producerId());
@@ -268,7 +272,7 @@ final class Participant {
             return open.producerEpoch() == producer.epoch()
                     && !mayHaveLostRecords(open)
                     && UploadedOutcome.findFor(leader, open) == UploadedOutcome.NOT_UPLOADED
-                    && !unknownOutcomeOffsets.contains(open.firstOffset());
+                    && !isOutcomeUnknown(open);
         }
         Admission admission = admissionsByProducerId.get(producer.producerId());
         return admission != null && admission.producerEpoch() == producer.epoch();

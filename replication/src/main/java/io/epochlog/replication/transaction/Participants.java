@@ -144,6 +144,12 @@ public final class Participants {
         callback.accept(true);
     }
 
+    /** Returns whether the partition's leader has logged that only an operator can end {@code open}. */
+    public boolean isOutcomeUnknown(PartitionId partitionId, TransactionRange open) {
+        Participant participant = participants.get(partitionId);
+        return participant != null && !participant.hasEnded() && participant.isOutcomeUnknown(open);
+    }
+
     /** See {@link Participant#declareOutcome}. */
     public void endTransaction(
             PartitionLeader leader, TransactionRange open, boolean committed, Consumer<TransactionReply> callback) {

@@ -18,6 +18,7 @@ public final class TransactionalActor extends ClientActor {
 
     final SimulatedCluster cluster;
     final TransactionChecker checker;
+    final RegistrationLosses losses;
     final String transactionalId;
     final int protocolVersion;
     final TransactionRequests initialRequests;
@@ -27,10 +28,16 @@ public final class TransactionalActor extends ClientActor {
     private boolean initializing;
     private long lastProgressMs;
 
-    public TransactionalActor(SimulatedCluster cluster, Topic topic, TransactionChecker checker, int protocolVersion) {
+    public TransactionalActor(
+            SimulatedCluster cluster,
+            Topic topic,
+            TransactionChecker checker,
+            RegistrationLosses losses,
+            int protocolVersion) {
         super(cluster, topic);
         this.cluster = cluster;
         this.checker = checker;
+        this.losses = losses;
         this.protocolVersion = protocolVersion;
         transactionalId = "processor" + protocolVersion;
         initialRequests =

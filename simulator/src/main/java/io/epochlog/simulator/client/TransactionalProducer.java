@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.simulator.check.PromiseViolation;
 import io.epochlog.simulator.check.TransactionAttempt;
@@ -82,9 +83,11 @@ final class TransactionalProducer {
 
     /** Gets the first identity, or raises the epoch after an error (KIP-360). */
     void initProducer(Runnable onInitialized) {
+        MetadataImage requestImage = actor.losses.getLatestImage();
         this.<InitProducerIdResponseData>sendRequest(
                 transactionCoordinator, requests.createInit(timeoutMs), 4, response -> {
                     setIdentity(response.producerId(), response.producerEpoch());
+                    actor.losses.recordProducerId(response.producerId(), requestImage);
                     onInitialized.run();
                     scheduleTransaction();
                 });
@@ -323,7 +326,7 @@ final class TransactionalProducer {
 
     /** A forced election of the offsets log fences its producers with this error. */
     private boolean isRegistrationLost(Errors error) {
-        return error == Errors.INVALID_PRODUCER_ID_MAPPING && UnknownOutcomeOperator.wasOffsetsLogForced(actor.cluster);
+        return error == Errors.INVALID_PRODUCER_ID_MAPPING && actor.losses.mayBeLost(requests.producerId());
     }
 
     private void handleFencing() {

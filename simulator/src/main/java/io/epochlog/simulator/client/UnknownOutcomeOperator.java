@@ -4,6 +4,7 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.PartitionLeader;
+import io.epochlog.replication.transaction.Participants;
 import io.epochlog.replication.transaction.ProducerIdentity;
 import io.epochlog.simulator.check.TransactionAttempt;
 import io.epochlog.simulator.check.TransactionChecker;
@@ -18,7 +19,7 @@ import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends the transactions that stay open after a forced election of their partition or of the offsets log, with the outcome that the application knows. Any
+ * Ends the transactions whose outcome is unknown after a forced election of their partition or of the offsets log, with the outcome that the application knows. Any
  * other transaction that stays open fails the progress check.
  */
 public final class UnknownOutcomeOperator extends ClientActor {
@@ -32,6 +33,7 @@ public final class UnknownOutcomeOperator extends ClientActor {
 
     private final SimulatedCluster cluster;
     private final TransactionChecker checker;
+    private final RegistrationLosses losses;
     private final Map<OpenTransaction, Long> discoveryTimesMs = new HashMap<>();
 
     /** {@code attempt} is null if no client has seen the transaction's first batch, so that it cannot have committed. */
@@ -41,10 +43,12 @@ public final class UnknownOutcomeOperator extends ClientActor {
             ProducerIdentity producer,
             @Nullable TransactionAttempt attempt) {}
 
-    public UnknownOutcomeOperator(SimulatedCluster cluster, Topic topic, TransactionChecker checker) {
+    public UnknownOutcomeOperator(
+            SimulatedCluster cluster, Topic topic, TransactionChecker checker, RegistrationLosses losses) {
         super(cluster, topic);
         this.cluster = cluster;
         this.checker = checker;
+        this.losses = losses;
         reviewLeaders();
     }
 
@@ -58,19 +62,14 @@ public final class UnknownOutcomeOperator extends ClientActor {
         return simulation.getNowMs();
     }
 
-    static boolean wasOffsetsLogForced(SimulatedCluster cluster) {
-        Topic offsets = cluster.getImage().findTopic(Topic.OFFSETS_TOPIC_NAME);
-        return offsets != null && offsets.partitions().stream().anyMatch(state -> state.lastForcedEpoch() >= 0);
-    }
-
     private void reviewLeaders() {
         simulation.scheduleMs(REVIEW_INTERVAL_MS, this::reviewLeaders);
-        boolean offsetsLogForced = wasOffsetsLogForced(cluster);
+        boolean offsetsLogForced = losses.hasAnyLoss();
         for (SimulatedBroker broker : cluster.getRunningBrokers()) {
             for (int index = 0; index < TransactionalActor.countWrittenPartitions(topic); index++) {
                 PartitionLeader leader = broker.findLeader(new PartitionId(topic.id(), index));
                 if (leader != null && leader.getLog().getTransactions().isComplete()) {
-                    reviewRecords(broker.getBrokerId(), leader, offsetsLogForced);
+                    reviewRecords(broker, leader);
                 }
             }
         }
@@ -87,10 +86,16 @@ public final class UnknownOutcomeOperator extends ClientActor {
         }
     }
 
-    private void reviewRecords(int leaderId, PartitionLeader leader, boolean offsetsLogForced) {
+    private void reviewRecords(SimulatedBroker broker, PartitionLeader leader) {
+        int leaderId = broker.getBrokerId();
+        Participants participants = broker.node()
+                .getReplicas(broker.selectRuntime(leader.getPartitionId()).shardIndex())
+                .getTransactionParticipants();
         int index = leader.getPartitionId().index();
         for (TransactionRange open : leader.getLog().getTransactions().listOpenTransactions()) {
-            if (offsetsLogForced || open.firstOffset() < leader.getGaps().getMinRecordOffset()) {
+            if (participants.isOutcomeUnknown(leader.getPartitionId(), open)
+                    && (losses.mayBeLost(open.producerId())
+                            || open.firstOffset() < leader.getGaps().getMinRecordOffset())) {
                 reviewTransaction(
                         leaderId,
                         new OpenTransaction(
@@ -112,6 +117,9 @@ public final class UnknownOutcomeOperator extends ClientActor {
             if (response != null) {
                 for (var state :
                         response.topics().getFirst().partitions().getFirst().activeProducers()) {
+                    if (!losses.mayBeLost(state.producerId())) {
+                        continue;
+                    }
                     ProducerIdentity producer = new ProducerIdentity(state.producerId(), state.producerEpoch());
                     reviewTransaction(
                             leaderId,
