@@ -1,0 +1,27 @@
+# Independent testing for 0.5.0
+
+All testers were models that wrote none of the code. Their [scripts and findings](../experiments/reproductions-0.5.0/README.md) have the runs, and what each left out.
+
+## Testers of 0.4.0
+
+| Part | New bugs | Fixed | Held |
+|---|---|---|---|
+| Core, and the promises | 6: three in `quarantine restore`, full disks behind an open transaction, a commit that a forced election aborted, a dropped epoch | 6 | Seven histories with over 450,000 records: five controllers, lost and torn writes, default timeouts, follower reads. Security, upgrades, backups, scale and group membership were not checked |
+| Clients and connectors | 1: a connector without tasks | 1 | Connect with exactly-once sources through 17 faults; transactions with TLS, ACLs and shard moves. No current Go client was available |
+| Operator's tools | 9: three losses with a bucket and a restore or copy, an early purge, four stalls, a wrong range | 9, [one](bug-unrecorded-log-start.md) in part | 30 procedures with filling disks and clock jumps |
+
+Again nearly every bug lay where two features meet, and most needed a forced election or a restore.
+
+## Testers of the fixes
+
+| Fixes | Regressions | Older bugs |
+|---|---|---|
+| Late group requests; refused batches | 3: KafkaJS and kafka-python stuck after an abort (fixed); admin calls fail once (intended) | 5: two partial commits, a late first request, KafkaJS's offsets after a move (fixed); librdkafka's abort waits (open) |
+| Hidden topics, crashes, quarantine | 2: a deleted topic blocked a consumer's others; an unclear error (fixed) | 2 stalls of KIP-848 clients, which Kafka has too (open) |
+| Restores, the last copy | 2: a shard move filled the disk; a scan of the bucket never ended (fixed) | 1: a transaction restored in one partition (fixed) |
+| Late administrative requests and batches; transactions | 4: KafkaJS lost and duplicated records after an abort, or failed; a purge failed for good; a setting was dropped. All were removed by undoing that part | 1: a hang of kafka-python (open) |
+
+**The lesson.** Seven of the eleven regressions came from refusing a request that might be late, and each needed no fault. The plan had been checked against clients' sources, and the first fixes against
+each library's simplest loop. A refusal is safe only for a client that repeats the same bytes; for KafkaJS's batches and other clients' purges, the old bug was the smaller harm.
+
+No independent tester ran the fixes of partial views, the offset gap after a restore, the refusal of earlier commands, the kept epoch, or the end of transactions on full disks.
