@@ -7,11 +7,11 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The append path and the flush on one core, second attempt](append-path.md)
 - [Replay, rebuild, rebalance and scrub beside live traffic](background-transfers.md)
 - [Throughput under a backlog](backlog-collapse.md)
-- [Where the time goes at full size, in 0.4.0](full-size-0.4.0.md)
 - [The baseline](baseline.md)
 - [The benchmark driver](benchmark-driver.md)
 - [Broker speed: what was tried after the baseline](broker-speed.md)
 - [Changed fault tests of 0.4.0](changed-tests-0.4.0.md)
+- [Changed tests of 0.5.0](changed-tests-0.5.0.md)
 - [Changed tests](changed-tests.md)
 - [Testing stock clients](client-compatibility.md)
 - [Error codes and validation for Kafka clients](client-errors.md)
@@ -30,14 +30,15 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The lineage of a partition with an absent replica](departure-epochs.md)
 - [Audit against the dependencies](dependency-audit.md)
 - [Listeners, environment variables and the audit log](deployment-and-audit.md)
-- [Measurements of earlier builds](earlier-measurements.md)
 - [Figures of development builds of 0.4.0](development-build-figures.md)
+- [Measurements of earlier builds](earlier-measurements.md)
 - [Bounding epochs and deleted topics](epoch-bounds.md)
 - [Evidence of batches that expire while damaged](evidence-repair.md)
 - [Only `cluster init` creates a cluster](explicit-cluster-creation.md)
 - [Only proof shows that a process has ended](explicit-exits.md)
 - [Failover at the full rate](failover-at-full-rate.md)
 - [Stalls of leadership changes](failover-speed.md)
+- [Which exceptions stop a broker](failure-isolation.md)
 - [Fault tests on real processes](fault-tests.md)
 - [Merging the feature branch](feature-merge.md)
 - [Pacing Fetch responses](fetch-pacing.md)
@@ -46,18 +47,21 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Open files, repeated elections and long polls in the fleet](fleet-failures.md)
 - [Where a rack's failure spends its CPU time](fleet-profile.md)
 - [What broke at 90 and 1,000 brokers](fleet-scale.md)
-- [Ninety brokers on separate machines](ninety-machines.md)
 - [Reads from followers: one lease per request](follower-reads.md)
 - [Forced elections: offset gaps and restoring records](forced-election.md)
+- [Where the time goes at full size, in 0.4.0](full-size-0.4.0.md)
 - [Group coordinator](group-coordinator.md)
 - [Guarding Kafka's group state machine, and bounding group state](group-isolation.md)
 - [The headline figures](headline.md)
 - [Independent testing of 0.4.0](independent-testing-0.4.0.md)
+- [Independent testing for 0.5.0](independent-testing-0.5.0.md)
 - [Independent testing](independent-testing.md)
 - [A reserve of inodes](inode-reserve.md)
 - [Kafka's applications, and the comparison with Kafka](kafka-applications.md)
 - [Verdicts on the limits that 0.2.0 admitted](known-limits.md)
 - [A classic member's restart takes constant time](large-groups.md)
+- [The last copy and partial views: audits and verdicts](last-copy-and-partial-views.md)
+- [Late administrative requests: keys, answers and the deadline](late-administrative-requests.md)
 - [Launching local clusters](launcher.md)
 - [Leads and limits of the commands, and of scale](leads-commands.md)
 - [Leads and limits of the controllers](leads-controller.md)
@@ -72,6 +76,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Missing WAL files, mistaken clusters and delayed changes](missing-files-and-first-majority.md)
 - [Monitoring: consumer lag and controller health](monitoring.md)
 - [Two and four cores, and Kafka on equal cores](network-threads.md)
+- [Ninety brokers on separate machines](ninety-machines.md)
 - [Open seeds, and the second reading](open-seeds.md)
 - [Overload, replay and rebuild: bounded queues](overload.md)
 - [Package layout](package-layout.md)
@@ -93,9 +98,13 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Replication, WAL and flush on one core](replication-path.md)
 - [Replication protocol](replication-protocol.md)
 - [The reproductions on 0.4.0](reproductions-0.4.0.md)
+- [One rule for late requests](request-order.md)
+- [Restored histories](restored-histories.md)
 - [Retention, clocks and message checksums](retention-and-checksums.md)
 - [Stalls and waste beside retention, replays and reassignments](retention-stalls.md)
 - [The controllers own retention time and log starts](retention-time.md)
+- [When a log that has left the assignment may be deleted](retired-logs.md)
+- [A refused batch makes its transaction rollback-only](rollback-only-transactions.md)
 - [The cluster runs of release 0.1.0](scale-0.1.0.md)
 - [Scale and failover figures of builds before 0.4.0](scale-before-0.4.0.md)
 - [Security](security.md)
@@ -105,16 +114,18 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Evidence, placement and moves with several shards](shard-placement.md)
 - [Requests that span shards](shard-routing.md)
 - [A broker as shards in one process](shards.md)
+- [Copies of a cluster on one bucket](shared-bucket.md)
 - [Does the simulator detect broken rules?](simulator-mutations.md)
 - [Storage layout: one WAL that is also the tail cache, and checkpoints that write segments](storage-layout.md)
 - [The manifest, and a month of data](storage-manifest.md)
 - [The test suite](test-suite.md)
 - [Tiered storage](tiered-storage.md)
-- [Copies of a cluster on one bucket](shared-bucket.md)
 - [Faults in the merged transactions](transaction-review.md)
 - [Transactions](transactions.md)
 - [Undelete](undelete.md)
 - [Seeds and fixes of the unreleased work](unreleased-work.md)
+- [Verdicts on the remaining losses and wrong answers of 0.4.0](verdicts-remaining-rows.md)
+- [Verdicts on the known bugs of transactions and producers](verdicts-transactions-and-producers.md)
 - [A silent broker](watchdog.md)
 - [The wide workloads beside Kafka](wide-workloads.md)
 - [Wrong answers under overload and outages](wrong-answers.md)
@@ -131,6 +142,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The billing example charged a deleted topic in place of its successor](bug-billing-charges-deleted-topic.md)
 - [The billing example failed with credentials, and behind a paused instance](bug-billing-security-and-paused-member.md)
 - [The billing example charged a recreated topic twice](bug-billing-trusts-stale-topic-id.md)
+- [Another history's deletion removed local records](bug-bucket-start-deletes-local-records.md)
 - [A cached partition starved during another's replay](bug-cached-partition-starved.md)
 - [Cancelling a move after a recovery lowered the replication factor](bug-cancellation-after-recovery.md)
 - [Failed certificate logins were not counted, and were logged every second](bug-certificate-failures-uncounted.md)
@@ -143,12 +155,17 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Commands succeeded on stale metadata](bug-commands-succeed-on-stale-metadata.md)
 - [A commit for a recreated topic was lost at a lagging coordinator](bug-commit-lost-at-lagging-coordinator.md)
 - [One obsolete partition blocked a consumer's automatic commits](bug-commits-blocked-by-obsolete-partition.md)
+- [Compaction grew a batch beyond what followers accept](bug-compacted-batch-grows.md)
+- [Compaction of small LZ4 batches exhausted every heap](bug-compaction-exhausts-heap.md)
+- [Early compaction made a Streams count wrong](bug-compaction-passes-active-segment.md)
 - [Dropping a segment failed valid batches](bug-conflict-after-segment-drop.md)
+- [One leader's failure left a Connect connector without tasks](bug-connect-tasks-stop-after-leader-kill.md)
 - [`consume --max-messages` committed without a leader epoch](bug-consume-commits-without-epoch.md)
 - [`consume` crashed in its default mode](bug-consume-default-start.md)
 - [`consume --group --until-end` exited with 0 before the end](bug-consume-exits-before-end.md)
 - [`consume` printed nothing over a slow link](bug-consume-on-slow-link.md)
 - [`consume --group` committed records that it never printed](bug-consume-skips-records.md)
+- [A consumer stopped at an offset gap that only the uploads had](bug-consumer-stops-at-gap-of-abandoned-history.md)
 - [The controller's new checks had side effects](bug-controller-check-regressions.md)
 - [A large group's coordinator was marked slow](bug-coordinator-marked-slow.md)
 - [A paused coordinator expired its live members](bug-coordinator-pause-expires-members.md)
@@ -164,16 +181,23 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Extents that were deleted under a running broker went unnoticed](bug-deleted-extents-unnoticed.md)
 - [A second process opened a live directory after `.lock` was deleted](bug-deleted-lock-file.md)
 - [A deleted copy of the metadata was not rewritten](bug-deleted-metadata-copy.md)
+- [A deletion took effect long after its timeout](bug-deletion-after-controller-stall.md)
 - [DeleteTopics succeeded and deleted nothing](bug-deletion-by-stale-name.md)
 - [A deposed broker kept its clients on stale metadata](bug-deposed-broker-metadata.md)
+- [A deposed leader refused a valid DeleteRecords](bug-deposed-leader-admin-answers.md)
 - [A deposed leader reported a false divergence](bug-deposed-leader-divergence.md)
 - [A cut-off leader stated an old high watermark](bug-deposed-leader-high-watermark.md)
 - [A retry failed after its batch expired with a flipped bit](bug-digest-of-corrected-batch.md)
+- [Local copies were dropped after the bucket had lost their index](bug-drop-after-index-is-lost.md)
 - [A reassignment could name a partition twice](bug-duplicate-partition-in-request.md)
+- [Commands of earlier releases misread the data of a later cluster](bug-earlier-commands-misread-data.md)
+- [KafkaJS, kafka-python and aiokafka consumers did not wait for a transaction's offsets](bug-earlier-consumers-ignore-pending-offsets.md)
+- [`cluster verify` of 0.3.3 stopped brokers](bug-earlier-verify-stops-brokers.md)
 - [An elected leader cut its log at its high watermark](bug-elected-leader-cut.md)
 - [Followers that had emptied their logs were elected](bug-emptied-followers.md)
 - [Repair took an emptied replica for evidence that a batch is uncommitted](bug-emptied-replica-as-evidence.md)
 - [KafkaJS took the response to an empty Produce for an acknowledgement](bug-empty-produce.md)
+- [An unmounted shard counted as replaced (L22)](bug-empty-shard-directory.md)
 - [Two repairs of compacted logs never ended](bug-endless-repairs-of-compacted-logs.md)
 - [Equal records under a reused sequence were acknowledged and dropped (L10)](bug-equal-records-under-reused-sequence.md)
 - [A renumbered retry with a timestamp over an hour ahead was stored twice](bug-estimated-timestamp-bound-too-low.md)
@@ -182,14 +206,19 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Expired records returned after a failover](bug-expired-records-return.md)
 - [A failover stalled while DNS was silent](bug-failover-without-dns.md)
 - [Fetch stated a lower high watermark after a failover](bug-fetch-high-watermark.md)
+- [One Fetch stopped each leader in turn](bug-fetch-of-recreated-topic-stops-brokers.md)
+- [A filling disk purged deleted records that only the bucket held](bug-filling-disk-purges-bucket.md)
 - [`finalize-upgrade` reported a version that it had not set](bug-finalization-reports-wrong-version.md)
 - [A recovery could undo a change that the first members had acknowledged](bug-first-majority.md)
 - [A controller with a later snapshot crashed a restored leader](bug-follower-ahead-of-restored-leader.md)
+- [Followers quarantined logs that the bucket held](bug-followers-quarantine-uploaded-logs.md)
+- [A leader aborted a committed transaction whose marker a forced election had removed (L9)](bug-forced-election-guesses-transaction-outcome.md)
 - [A forced leader that loses its copy of deleted records serves nothing (open)](bug-forced-leader-without-only-copy.md)
 - [One user could write under another's producer ID (D5)](bug-foreign-producer-id.md)
 - [TLS records sent one byte at a time ended a broker](bug-fragmented-tls-record.md)
 - [A damaged replica on a full disk never freed space](bug-full-damaged-replica.md)
 - [aiokafka did not retry the error for a full disk (N8)](bug-full-disk-error-not-retried.md)
+- [Disks that filled behind an open transaction stayed full](bug-full-disks-never-end-transaction.md)
 - [A failover uses up a full follower's reserve](bug-full-follower-reserve.md)
 - [A leader with a full disk blocked a rebuild](bug-full-leader-blocks-rebuild.md)
 - [A leader with a full disk stayed while a follower was marked slow](bug-full-leader-slow-follower.md)
@@ -198,6 +227,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [One flipped bit in a handshake turned the checksums off](bug-handshake-downgrade.md)
 - [`cluster health` ignored a leader that clients could not reach](bug-health-ignores-unreachable-leader.md)
 - [`cluster health` and `await-safe-stop` reported success while writes failed](bug-health-while-writes-fail.md)
+- [A hidden topic was compacted](bug-hidden-topic-compacted.md)
 - [A controller whose disk hung counted as healthy](bug-hung-controller-disk.md)
 - [Idle connections failed the liveness probe, or took all file descriptors](bug-idle-connections.md)
 - [An idle leader with a dead file system kept its partitions](bug-idle-leader-with-dead-file-system.md)
@@ -208,15 +238,23 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Replay dropped intact WAL frames](bug-intact-wal-frames-dropped.md)
 - [Interrupted recoveries made a returning broker halt the controllers](bug-interrupted-recoveries-halt-controllers.md)
 - [A frame of length 0 dropped the answers to earlier requests](bug-invalid-length-drops-answers.md)
+- [Java's commit without `flush()` failed with `INVALID_TXN_STATE` (R16)](bug-java-commit-overtakes-first-batch.md)
 - [Java consumers stalled on a partition that had been leaderless](bug-java-consumer-stalls-without-leader.md)
 - [A jump of all clocks expired records](bug-jump-of-all-clocks.md)
 - [A kafka-python consumer that started in an outage never read](bug-kafka-python-version-probe.md)
+- [KafkaJS could not commit after its coordinator had moved](bug-kafkajs-end-after-coordinator-move.md)
 - [Numbered topics were refused, and equal keys stalled a broker](bug-key-collisions.md)
 - [A KIP-848 member skipped the first records of a recreated topic](bug-kip848-member-resets-after-recreation.md)
 - [Other partitions' large batches starved a replica that writes waited for](bug-large-batch-starved.md)
 - [Consumers of large records on a saturated link received nothing](bug-large-fetch-livelock.md)
 - [A rebalance of over 12,500 moves failed](bug-large-rebalance.md)
 - [Damage in an extent gave a wrong offset of the largest timestamp](bug-largest-timestamp-after-extent-damage.md)
+- [A batch of an aborted transaction joined the next one](bug-late-batch-after-abort.md)
+- [A late administrative request deleted later records, or undid an undeletion or a revocation](bug-late-change-undoes-undeletion-or-revocation.md)
+- [A timed-out commit replaced a later one](bug-late-commit.md)
+- [A late commit counted as new if it completed its connection's handshake](bug-late-first-request.md)
+- [A timed-out InitProducerId aborted a later transaction](bug-late-init-producer-id.md)
+- [A timed-out join gave a partition two owners](bug-late-join.md)
 - [A leader that could not commit was not replaced](bug-leader-that-cannot-commit.md)
 - [A leave that is lost in a failover stalls partitions (open)](bug-leave-lost-in-failover.md)
 - [A librdkafka admin client crashes or keeps failing after a coordinator move](bug-librdkafka-admin-after-coordinator-move.md)
@@ -237,23 +275,30 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A missed topic deletion kept a broker out of ISRs](bug-missed-topic-deletion.md)
 - [A missing newest WAL file passed for the end of the WAL](bug-missing-newest-wal-file.md)
 - [A missing password file replaced the authorities of a local cluster](bug-missing-password-replaces-authorities.md)
+- [Resetting a misspelled default succeeded (W7)](bug-misspelled-default-reset.md)
+- [A mistaken `cleanup.policy=compact` could not be undone](bug-mistaken-compaction-is-final.md)
+- [A shard move deleted the only intact copy of a batch](bug-move-deletes-only-intact-copy.md)
 - [Reassignments ignored the replica limit](bug-moves-above-replica-limit.md)
 - [No new broker could join after a recovery](bug-new-broker-after-recovery.md)
 - [The retry of a large batch failed if it was deleted before its checkpoint](bug-no-digest-before-extent-move.md)
 - [Damage in one expired batch stopped another producer](bug-no-digest-from-damaged-chunk.md)
 - [OffsetFetch revealed hidden topics, and flooded the log](bug-offset-fetch-reveals-topic-and-floods-log.md)
+- [A consumer that started while its topic was hidden skipped its backlog](bug-offsets-of-hidden-topic-omitted.md)
 - [No group worked once topics had reached a limit](bug-offsets-topic-at-limit.md)
 - [The earliest offset of `__consumer_offsets` decreases in a failover](bug-offsets-topic-earliest-offset-decreases.md)
 - [Repair refused the only copy of a batch](bug-only-copy-refused-after-partial-repair.md)
+- [`transaction abort` did not fence a Java 4.x producer](bug-operator-abort-does-not-fence.md)
 - [A reassignment throttled an original replica](bug-original-replica-throttled.md)
 - [An overload of slow disks shrinks ISRs (open)](bug-overloaded-slow-disks.md)
 - [A partly stored retry was acknowledged at wrong offsets (D6)](bug-partial-retry-at-wrong-offsets.md)
 - [A position in a deleted topic survived a migration or a custom assignor's rebalance](bug-position-retained-through-migration.md)
+- [`topic alter` deleted dropped records without asking](bug-preview-misses-dropped-records.md)
 - [`produce` expired its own backlog](bug-produce-expires-backlog.md)
 - [kafka-ts stored the first record of a cluster twice](bug-producer-id-zero.md)
 - [A delayed purge behind another request skipped its wait](bug-purge-behind-metadata.md)
 - [A returning follower copied deleted records to quarantine](bug-quarantine-after-deletion.md)
 - [A copy to quarantine filled the disk](bug-quarantine-fills-disk.md)
+- [The quarantine commands ignored offline shards](bug-quarantine-ignores-offline-shards.md)
 - [`quarantine list` hid a group that had read removed records](bug-quarantine-list-group.md)
 - [`quarantine list` hid a tail whose epoch was pruned](bug-quarantine-list-pruned-epoch.md)
 - [`quarantine restore` duplicated, omitted, reordered or changed records](bug-quarantine-restore.md)
@@ -263,19 +308,28 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A reassignment never completed after a brief network partition](bug-reassignment-stalls-after-deferred-removal.md)
 - [A rebalance succeeded after its moves were cancelled](bug-rebalance-succeeds-after-cancellation.md)
 - [A rebuilding replica of the offsets log lost commits after a forced election](bug-rebuilding-offsets-replica.md)
+- [A retry with new timestamps failed although its original was in the bucket (R5)](bug-rebuilt-retry-in-bucket-refused.md)
 - [A recovery dropped an acknowledged change that had followed another](bug-recovery-drops-concurrent-change.md)
 - [A recovery ended a drain and a `declare-lost`](bug-recovery-drops-drain.md)
 - [A recovery dropped a forced election that its controller still had](bug-recovery-drops-forced-election.md)
 - [A recovery election excluded the only log with acknowledged records](bug-recovery-excluded-newest-log.md)
 - [A recovery adopted old metadata, and empty nodes formed a new cluster](bug-recovery-from-lost-brokers.md)
+- [A recovery replaced acknowledged records by abandoned uploads](bug-recovery-replaces-records-by-abandoned-uploads.md)
 - [A recovery elected a broker with an old disk](bug-recovery-trusts-old-disk.md)
 - [A recreated topic inherited a committed offset](bug-recreated-topic-inherits-commit.md)
+- [The refusal after an abort made KafkaJS lose and duplicate records](bug-refusal-after-abort-loses-kafkajs-records.md)
+- [The refusal after an abort stopped two kinds of producer for good](bug-refusal-after-abort-stops-producer.md)
 - [A refused commit made a member skip records of another topic](bug-refusal-resets-other-topic.md)
+- [One partition's refused batch held back other partitions](bug-refused-batch-closes-shared-connection.md)
+- [A refused commit made a simulated group miss the 5 s limit](bug-refused-commit-delays-failover.md)
 - [A refused commit was partly applied](bug-refused-commit-partly-applied.md)
 - [A failover widened a shared regular expression](bug-regex-widened-by-failover.md)
 - [A cut link between a coordinator and a leader stalled transactions](bug-relayed-refusal-ignored.md)
+- [A protected group released records that another group kept (W6)](bug-release-despite-other-group.md)
 - [A broker that was removed during its registration neither served nor stopped](bug-removed-during-registration.md)
 - [A renumbered retry was stored twice (D1, D2, D3)](bug-renumbered-retry-stored-twice.md)
+- [A repeated commit dropped the epoch, so a consumer missed a divergence](bug-repeated-commit-drops-epoch.md)
+- [A repeated `quarantine restore` reverted keys of a compacted topic](bug-repeated-restore-reverts-keys.md)
 - [Brokers never learned a replaced controller's address](bug-replaced-controller-address.md)
 - [Replaced passwords worked again](bug-replaced-passwords.md)
 - [A replacement's registration passed for the fencing of a running ISR](bug-replacement-fenced-running-isr.md)
@@ -283,8 +337,13 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [An acknowledged change was executed again, after a later one](bug-replayed-change.md)
 - [A restarted broker with several shards was marked slow](bug-restarted-broker-marked-slow.md)
 - [`quarantine restore` succeeded before the records were quarantined](bug-restore-before-truncation.md)
+- [A restore made a part of a transaction visible](bug-restore-commits-part-of-transaction.md)
+- [A restore discarded the only copy of an object that the bucket had lost](bug-restore-discards-only-copy-of-lost-object.md)
 - [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
 - [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)
+- [`quarantine restore` overwrote a key that was updated while it ran](bug-restore-overwrites-concurrent-update.md)
+- [A restored cluster used offsets again](bug-restore-reuses-offsets.md)
+- [`quarantine restore` skipped a committed transaction whose marker followed the election](bug-restore-skips-committed-transaction.md)
 - [A broker that was restored to before a move between shards kept a partition offline](bug-restored-broker-before-shard-move.md)
 - [Restored controllers acted](bug-restored-controllers-act.md)
 - [A replica with a damaged, restored extent joined the ISR](bug-restored-extent-unverified.md)
@@ -292,7 +351,9 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A restored replica joined the ISR without its records](bug-restored-replica-in-sync-too-early.md)
 - [Retention stops after one of two clocks was ahead](bug-retention-after-clock-error.md)
 - [Retention stopped after a jump of all clocks was corrected](bug-retention-after-corrected-jump.md)
+- [A truncation after a repair overstated a log's size (L24)](bug-retention-bytes-after-repair.md)
 - [`retention.bytes` counted uncommitted batches](bug-retention-bytes-uncommitted.md)
+- [`retention.bytes=0` deleted the last batch](bug-retention-bytes-zero.md)
 - [After all producer snapshots were lost, a retry was stored twice (D7)](bug-retry-after-lost-producer-snapshots.md)
 - [A clock jump let a renumbered retry be stored twice](bug-retry-duplicated-after-clock-jump.md)
 - [A transaction's batch was stored twice after its first batch had expired](bug-retry-of-deleted-transactional-batch.md)
@@ -301,8 +362,10 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A rollback after a failed finalization left no active controller](bug-rollback-after-failed-finalization.md)
 - [sarama's commits were refused for leader epoch 0](bug-sarama-commits-refused-for-epoch-zero.md)
 - [A saturated link shrank ISRs](bug-saturated-link-shrinks-isr.md)
+- [A second restore repeated epochs and producer IDs](bug-second-restore-repeats-epochs.md)
 - [`add-broker` left a secure local cluster unable to start](bug-secure-add-broker.md)
 - [A segment of another replica made consumers skip records](bug-segment-of-another-replica.md)
+- [One refused record blocked a transactional producer on its partition](bug-sequence-gap-outlasts-transaction.md)
 - [A change with two values of one setting applied the last](bug-setting-with-two-values.md)
 - [One wrong clock expired records if two replicas shared its host](bug-shared-host-clock.md)
 - [Metadata dropped a failed broker at once](bug-shrinking-broker-list.md)
@@ -313,25 +376,38 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A deferred revocation fenced a slow KIP-848 member](bug-slow-member-fenced-by-deferred-revocation.md)
 - [After a pause, a TLS broker leaked connections and spun](bug-spin-after-pause.md)
 - [A stale extent replaced new batches after a restore](bug-stale-extent-after-restore.md)
+- [A replaced leader answered Fetch during its last confirmation (W1, W3)](bug-stale-reads-within-confirmation.md)
 - [`cluster start` succeeded while a partition refused writes](bug-start-ignores-min-isr.md)
 - [A refused commit stored offset 0 below the log start](bug-start-offset-below-log-start.md)
 - [Intact disks elected no leader after one start on unmounted directories](bug-start-on-unmounted-directory.md)
 - [A static classic member's restart left partitions unassigned](bug-static-member-inherits-outdated-assignment.md)
 - [A KIP-848 member kept a regular expression that it did not use](bug-static-member-inherits-regex.md)
 - [A static member that missed a rebalance kept its position in a deleted topic](bug-static-member-misses-rebalance-after-recreation.md)
+- [Disks that their proof files showed to be old were elected](bug-store-behind-proof-elected.md)
 - [A lookup by time on a hung disk stalled a consumer for 30 s](bug-time-lookup-on-hung-disk.md)
 - [A timer from before two migrations expelled a live member](bug-timer-survives-migration.md)
 - [`cluster top` stalled in an outage, and then showed no groups](bug-top-stalls-in-outage.md)
+- [`topic delete` promised an undeletion that an earlier controller does not offer](bug-topic-delete-during-upgrade.md)
 - [A trailing comment became part of a rack's name](bug-trailing-comment-in-rack.md)
+- [A transaction committed after its first records were deleted (L8)](bug-transaction-commits-without-deleted-records.md)
+- [A transaction committed without a refused batch](bug-transaction-commits-without-refused-batch.md)
+- [A transaction was aborted in the log and committed in the bucket](bug-transaction-outcome-differs-between-tiers.md)
+- [`transaction list` and `transaction abort` missed a transaction with only offsets](bug-transaction-with-only-offsets-not-listed.md)
+- [A partition refused a Java producer after 1,024 transactions without it](bug-transactional-producer-refused-after-1024-epochs.md)
 - [A burst of read errors at start-up discarded the WAL](bug-transient-read-errors-at-start.md)
 - [Commands exited with 0 after a failed write](bug-truncated-output.md)
 - [Two logs flagged as lost keep a partition offline after a recovery (open)](bug-two-lost-logs-after-recovery.md)
+- [An undeletion gave a KIP-848 partition a second owner](bug-two-owners-after-undeletion.md)
 - [Two uncommitted tails looked like a lost forced election](bug-two-tails-look-like-a-forced-election.md)
 - [A KIP-848 partition had two owners](bug-unacknowledged-partition-released.md)
 - [An unassigned replica ended its broker if its log start was inside a batch](bug-unassigned-replica-log-start.md)
 - [An unassigned replica deletes a removed tail without quarantine](bug-unassigned-tail-without-lineage.md)
+- [Unclean elections discarded more than the operator had asked for (L13, L14)](bug-unclean-election-discards-needlessly.md)
+- [Two undecidable retries were guessed instead of refused (U1, U4)](bug-undecidable-retries-were-guessed.md)
+- [An undeletion gave a group offsets that it had never committed](bug-undeletion-invents-offsets.md)
 - [A deleted predecessor counted as skipped sequences](bug-unlisted-predecessor-taken-for-gap.md)
 - [The deadline for an unreadable offsets log survived its repair](bug-unreadable-log-deadline-survives-repair.md)
+- [Expiries of earlier releases were missing from the metadata](bug-unrecorded-log-start.md)
 - [Small frames with thousands of entries stalled a broker](bug-unweighed-small-frames.md)
 - [Valid records were refused in a new producer epoch (N7)](bug-valid-records-refused-in-new-epoch.md)
 - [`cluster verify` called an empty replica identical](bug-verify-ignores-lagging-replica.md)
