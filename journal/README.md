@@ -25,6 +25,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Controller: state, registration and elections](controller-elections.md)
 - [Controller quorum on MicroRaft](controller-quorum.md)
 - [Recovering the controllers from the brokers](controller-recovery.md)
+- [What the fixes of 0.5.0 cost the main job](cost-of-0.5.0-fixes.md)
 - [What the fixes cost together](cost-of-fixes.md)
 - [The data path between client sockets and leaders](data-path.md)
 - [The lineage of a partition with an absent replica](departure-epochs.md)

@@ -13,3 +13,56 @@ It now sends 768 KiB, and waits until the listener reports the premise. The asse
 | `RollingUpgradeTest.finalizesUnderLoadOnceEveryNodeIsUpgraded` | `broker list` and `cluster verify` of releases before 0.4.0 must now be refused with the release to use; those of 0.4.0, and every release's `topic list`, must succeed | [Intended](bug-earlier-commands-misread-data.md). A broker cannot tell `broker list` from `cluster health`, which would misread |
 | `RollingUpgradeTest.rollsBackBeforeFinalization` | The new case of 0.4.0 sets `undelete.retention.ms=0` | Its premise is that deleted records leave the disk |
 | `DataCompatibilityTest` | The new archive of 0.4.0 starts with `broker declare-stopped` | Its brokers were killed, and restart at other addresses |
+
+## An independent review
+
+A reader who wrote none of the changes compared the tests of 0.4.0 (28a120c7) with those of commit **b412eae7**, the last one read. The review also covers later edits of tests that were added since 0.4.0.
+Nothing was run. New tests were read only where they replace old ones.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TransactionalProducer`; `TransactionCoordinatorTest.distrustsConnectionsOlderThanTransactionOrLoad` | EndTxn of protocol 1 is sent in version 2 instead of 1; the test is deleted | **WEAKER.** The same commit exempts an unnamed client's version 1 from the refusal after a failover, so the workload avoids a regression from 0.4.0, and no seed reaches the exemption. `LateRequestScenarioTest` shows it as an expected failure, and the known issues list it |
+| `UnknownOutcomeOperator` | New: ends transactions that stay open after a forced election | **WEAKER.** The wait for an operator is intended, but it acts without the leader's report of an unknown outcome: also below restore gaps, and on every transaction once any offsets partition was forced. That hides stalls from the progress check |
+| `TransactionalProducer.isRegistrationLost` | Accepts `INVALID_PRODUCER_ID_MAPPING` after a forced election of the offsets log | **WEAKER.** The product removes only earlier registrations of the forced partition; the client accepts the error for later ones and other partitions too |
+| `CommitterActor`, `SimulatedClient.reconnectToCoordinator` | After the random faults, opens a new connection to a newly found coordinator | **WEAKER.** The client was changed, not the product, after seed 523 missed the 5 s limit. It models Java and librdkafka, but no test checks that limit for a shared connection |
+| `StoreEvidenceTest.recoveryDuringMoveLosesNothing` | Waits 10 ms before the recovery | **WEAKER**, slightly. The assertions are unchanged, but the timing changed after a failure whose cause is known only by reading |
+| Mutations `S19_MARKER_IS_NOT_SUPERSEDED`, `S19_CHECKS_TRUST_CACHED_INDEX` | Added since 0.4.0, then deleted | As strict. They were missing at first, and 9eee6ae2 restored both as scenarios |
+| Reproduction `restore-discards-only-copy-of-lost-object` | Gives up the record from after the backup with `--ignore-uploads` | Follows an intended change. It accepted any count from 300 at first; since 9eee6ae2 it compares every value |
+| `TransactionChecker`, `TransactionAttempt`, `ReadCommittedActor` | A dropped batch is exempt only after the operator's guess, not after every forced election; refused or deleted batches forbid the commit | Stricter |
+| `TransactionalProducer`, `SimulatedClient` | Oversized batches, abandoned batches and offset commits, more stalls | Stricter |
+| `CommitterActor` | Sends delayed copies; an earlier commit of unknown outcome is no longer a valid read | Stricter |
+| `ConsumerActor`, `ReadCommittedActor`, `CommittedLog` | Offsets without records are accepted after a restore gap | Follows an intended change. No record is voided, and the check for missed records then applies. Only a scenario checks that a gap is not needless |
+| `ProducerActor`, `TransactionScenario`, `RetryEvidenceTest`, `ProducerSequenceTest` | Modeled clients send their real Produce version or software name | Follows an intended change. The assertions are unchanged, and the refusal of the unnamed client has its own test |
+| `CompactionChecker`, `DeletionChecker`, `InterruptedUndeletionCheck`, `SimulatedLoop` | Check the active segment, `retention.bytes=0` and hidden offsets; a contained exception fails the simulation | Stricter |
+| `CompactionWorkload`, `DeletionFaults`, `ReplicaDamage`, `FaultInjector`, `SeedRun`, `StorageVariant`, `ControllerLayout`, `CampaignTest` | Further settings, faults and checks; feature versions 4 and 5 | Stricter |
+| Mutations `R8_PROOF_FILE_IS_NOT_COMPARED`, `S7_DROP_WITHOUT_DURABLE_POINTER`, `DELAYED_OFFSET_COMMIT_IS_ACCEPTED` | A second patch disables a second protection | As strict. The seeds of the first exclude the fault that detects its second patch alone |
+| Other mutations, `MutantCode` | Follow moved calls. `S17_REMOVED_MARKER_IS_ABORTED` has another scenario, and two mutations of restores moved from seeds to scenarios | As strict. No mutation of 0.4.0 is deleted |
+| `DelayedDeletionTest`, `CoordinatorFixture` | Deleted; its three tests are in `LateGroupRequestTest` | As strict |
+| `DelayedAdminRequestTest`, `ChangeOrderTest`: safety | Several expected failures now pass. Those of a late purge and of kafka-python's late setting passed in between, and are expected failures again | Stricter than in 0.4.0 |
+| The same: acceptance | Some destructive changes over an older connection are no longer required to succeed | Follows an intended change; the refusals are asserted |
+| `LateChangeCheck` | The abandoning client names itself Java | Follows an intended change: only Java's purges are compared with appends. The other clients' cases are expected failures, and the check is new since 0.4.0 |
+| `LastCopyTest`, `LostObjectTest`, mutation `MOVED_LOG_IGNORES_A_FULL_DISK` | Wait for the ISR too; cases move; the mutation is replaced, since its call is gone | As strict |
+| `RollingUpgradeTest`: earlier commands | Inspections by commands before 0.4.0 must be refused | Follows an intended change; the message is asserted |
+| `ConsumerHazardsTest`, planned move | Uses the production controller, and is no longer expected to fail | Stricter: it requires an error or a disconnect |
+| `TransactionForcedElectionTest`, `LostTransactionDecisionTest`, `TransactionCoordinatorTest`, `TransactionPartitionHazardsTest` | Assert the wait and an operator's marker; transaction numbers count identities | Follows an intended change |
+| `DeletedBatchRetryTest` | One retriable error precedes `INVALID_RECORD` | Follows an intended change; both are asserted |
+| `TransactionRefusalTest`, `LateRequestScenarioTest`, `RestoredHistoryTest`, `UnrecordedLogStartTest` | Later edits of new tests: further cases, changed answers, the restore gap | As strict, or follows an intended change |
+| `LostForcedElectionTest`, `RecoveryWithoutCopyTest`, `BucketTest` | Expect the restore gap | Follows an intended change; the gaps are asserted |
+| `SharedBucketTest.copyDoesNotAdoptOtherRecordsOfEqualEpoch` | Uploads resume instead of being refused | Follows an intended change; the copy's records must survive the drop |
+| `TieredStorageFaultTest`, `TieredStorageTest` | Two expected failures pass, with `--ignore-uploads` or a named client; setups again reach their premise | Follows an intended change |
+| `MetadataRollbackTest`, `DamageTest` | Restored brokers reboot | As strict. Their premise is an undetectable rollback, and `ProvenRollback` covers the detectable one |
+| `RecoveryScenarioTest`, `CompactionScenarioTest.waitsForDirtyRatio` | A further record, since the last batch is kept | Follows an intended change |
+| `RestorableOffsetsTest`, `UndeleteScenarioTest`, `OffsetStorageTest` | A hidden topic's offsets are returned; a repeated offset keeps its epoch | Follows an intended change |
+| `UndeleteScenarioTest`, `KafkaListenerTest` | Wait for their premise | As strict. The assertions are unchanged, and 0.4.0 also refused requests during an unstable undeletion |
+| `ShardDirectoriesTest`, `ShardedBrokerTest`, `QuarantineRunbookTest`, `AdminApiTest` | The marker of a replaced shard; narrower forced elections | Follows an intended change |
+| `DataCompatibilityTest` | Declares the brokers of an archive of feature version 4 stopped | As strict. It is the documented procedure, and earlier archives start as before |
+| `RollingUpgradeTest`, `WireFormatTest`, `ParserFuzzTest`, `ArchitectureTest`, `RecreationScenarioTest`, `RestorePlanTest`, `OperatorVersionTest`, and others that only gained cases | Further cases. CI sets the new variable that `RollingUpgradeTest` requires | Stricter |
+| Other fixtures, `BlockingConnection`, `bench` | Signatures, helpers, the first correlation ID, the version | As strict |
+| Reproductions of transactions, late requests and the proven rollback | A wait below the client's own timeout; the live producer retries; `broker declare-stopped` after the verdict | As strict |
+| Reproduction of delayed requests | Accepts a disconnect for a delayed purge, and no records after a failed commit | Follows an intended change; a partial transaction still fails it |
+| Other reproductions of restores | Resolve the conflict with the bucket; a log message tolerates the gap | Follows an intended change; their conditions are unchanged |
+
+### After the review
+
+- The deleted mutations and the script's condition were restored. The simulated operator now acts only on a reported unknown outcome, and the producer accepts a lost registration only after a later forced election. The reviewer did not read those last two changes.
+- **Still weaker:** no seed sends EndTxn version 1; the simulated committer [reconnects](bug-refused-commit-delays-failover.md), so nothing tests the 5 s limit on a shared connection; and `StoreEvidenceTest` has a delay whose need was established only by reading.

@@ -20,8 +20,9 @@ Again nearly every bug lay where two features meet, and most needed a forced ele
 | Hidden topics, crashes, quarantine | 2: a deleted topic blocked a consumer's others; an unclear error (fixed) | 2 stalls of KIP-848 clients, which Kafka has too (open) |
 | Restores, the last copy | 2: a shard move filled the disk; a scan of the bucket never ended (fixed) | 1: a transaction restored in one partition (fixed) |
 | Late administrative requests and batches; transactions | 4: KafkaJS lost and duplicated records after an abort, or failed; a purge failed for good; a setting was dropped. All were removed by undoing that part | 1: a hang of kafka-python (open) |
+| The fixes of those regressions | 2: [a move off a full disk](retired-logs.md) never ended (fixed); aiokafka's own deletion or lowered limit fails up to once per broker (kept, since accepting it lets a late one delete data) | 1: KafkaJS's offsets after two timeouts join a later transaction (open). The first fix had prevented it, with a disconnect that failed KafkaJS's other requests |
 
-**The lesson.** Seven of the eleven regressions came from refusing a request that might be late, and each needed no fault. The plan had been checked against clients' sources, and the first fixes against
+**The lesson.** Eight of the thirteen regressions came from refusing a request that might be late, and each needed no fault. The plan had been checked against clients' sources, and the first fixes against
 each library's simplest loop. A refusal is safe only for a client that repeats the same bytes; for KafkaJS's batches and other clients' purges, the old bug was the smaller harm.
 
-No independent tester ran the fixes of partial views, the offset gap after a restore, the refusal of earlier commands, the kept epoch, or the end of transactions on full disks.
+No independent tester ran the fixes of partial views, the offset gap after a restore, the refusal of earlier commands, the kept epoch, the timeout of a move off a full disk, or the end of transactions on full disks.

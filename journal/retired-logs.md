@@ -10,6 +10,8 @@
 | A member reads its own log, and answers with an offset | Built. It is stateless, 64 MiB at most for each request, and independent of the requester's history |
 | Skip that read if the reassignment added a replica | Not built. A returning broker cannot tell from the metadata, and the added replica can have reused an old log |
 
+A second tester showed that the wait for the old files had no exit if the old disk was full (`shard-move-off-full-disk-stalls`). It now ends after 10 s; `LastCopyTest.replicaThatMovesOffAFullDiskIsRebuilt` fails without that.
+
 **Choice.** Every log is verified, and the rebuild of a moved one waits for that, unless five requests have failed or writes need the replica.
 The first version let a moved log wait for its rebuild, and verified it only once its store was low on space. An independent tester (a model) showed that this
 filled a shared disk, which purged a deleted topic and refused writes (`shard-move-purges-deleted-topic`): the purge starts at the same threshold. Waiting only for the deletion of the log was not enough, since its files stayed for another 5 s; the rebuild now waits for those too. `LastCopyTest.moveNeverStoresTheRecordsTwice` covers it.

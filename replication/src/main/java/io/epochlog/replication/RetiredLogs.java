@@ -7,6 +7,7 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.replication.repair.RemoteRepairSource;
+import io.epochlog.runtime.Timer;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.OffsetRange;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class RetiredLogs {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredLogs.class);
     private static final long RETRY_INTERVAL_MS = 1_000;
+    private static final long RECLAIM_TIMEOUT_MS = 10_000;
     private static final int FAILURES_UNTIL_REBUILD = 5;
     private static final int FAILURES_UNTIL_WARNING = 30;
 
@@ -80,7 +82,12 @@ final class RetiredLogs {
     /** Call after the log's deletion. {@code moved} tells whether another shard rebuilds it. */
     void recordDeletion(PartitionId partitionId, boolean moved) {
         if (moved && progressByPartition.remove(partitionId) != null) {
-            context.store().reclaimSpace(() -> allowRebuild(partitionId));
+            // On a full disk, the checkpoint that frees the files can fail for good.
+            Timer timeout = context.getLoop().scheduleMs(RECLAIM_TIMEOUT_MS, () -> allowRebuild(partitionId));
+            context.store().reclaimSpace(() -> {
+                timeout.cancel();
+                allowRebuild(partitionId);
+            });
         } else {
             removeLog(partitionId);
         }

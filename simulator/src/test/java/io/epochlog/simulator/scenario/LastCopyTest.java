@@ -106,6 +106,18 @@ final class LastCopyTest {
     }
 
     @Test
+    void replicaThatMovesOffAFullDiskIsRebuilt() {
+        commitToSegments(1);
+        scenario.getNode(D).getDisk(1).setCapacityBytes(0);
+
+        startMove(1, 1, 1, 0);
+
+        scenario.waitUntil(() -> scenario.getState().getShardIndex(D) == 0);
+        scenario.runForMs(15_000);
+        assertThat(scenario.listIsr()).contains(D);
+    }
+
+    @Test
     void moveNeverStoresTheRecordsTwice() {
         commitToSegments(0);
         // The verification at this member then takes longer than a rebuild from the leader.

@@ -264,6 +264,23 @@ final class LateRequestScenarioTest {
         assertThat(producer.readCommitted(0)).isEmpty();
     }
 
+    /** KafkaJS keeps its connection after a timeout, so its second late request passes for the retry of the first. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void offsetsThatKafkaJsAbandonedTwiceJoinNoLaterTransaction() {
+        Conflict conflict = createConflict(ApiKeys.TXN_OFFSET_COMMIT);
+        KafkaTestClient abandoned = scenario.connectClient(findReceiverId(ApiKeys.TXN_OFFSET_COMMIT));
+        abandoned.clientId = "kafkajs";
+        conflict.laterChange().run();
+        Object expectedState = conflict.stateReader().get();
+
+        abandoned.sendRequest(conflict.request(), 1);
+        abandoned.sendRequest(conflict.request(), 1);
+        scenario.runForMs(500);
+
+        assertThat(conflict.stateReader().get()).isEqualTo(expectedState);
+    }
+
     /** The new coordinator receives the same as from KafkaJS, which cannot repeat a refused EndTxn. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
