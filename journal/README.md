@@ -236,6 +236,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A forced election still chose an incomplete offsets log](bug-incomplete-offsets-replicas.md)
 - [Producers waited for a backoff of earlier repairs](bug-inherited-repair-backoff.md)
 - [An intact member could not show that a damaged batch is uncommitted](bug-intact-member-flagged-as-lost.md)
+- [Corrupted responses made a leader overwrite an intact root](bug-intact-root-overwritten.md)
 - [Replay dropped intact WAL frames](bug-intact-wal-frames-dropped.md)
 - [Interrupted recoveries made a returning broker halt the controllers](bug-interrupted-recoveries-halt-controllers.md)
 - [A frame of length 0 dropped the answers to earlier requests](bug-invalid-length-drops-answers.md)

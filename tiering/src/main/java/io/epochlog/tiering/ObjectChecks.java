@@ -29,7 +29,13 @@ import org.slf4j.LoggerFactory;
 record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReader reader) {
     private static final Logger LOG = LoggerFactory.getLogger(ObjectChecks.class);
 
-    /** An object counts as damaged once this many reads have failed their checksums. As many failed requests end a check, which can be long. */
+    /**
+     * An object counts as damaged once this many reads have failed their checksums. It is then overwritten or given up, so a path that
+     * corrupts responses must not make an intact one look damaged.
+     */
+    private static final int MAX_MISMATCH_COUNT = 16;
+
+    /** This many failed requests end a check, which can be long. */
     private static final int MAX_READ_COUNT = 3;
 
     private static final int MAX_RETRY_COUNT = 20;
@@ -139,7 +145,7 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
         return read.get().thenApply(Optional::of).exceptionallyCompose(failure -> {
             Throwable cause = Futures.unwrapFailure(failure);
             if (cause instanceof ChecksumException) {
-                return mismatchCount < MAX_READ_COUNT
+                return mismatchCount < MAX_MISMATCH_COUNT
                         ? readUnlessLost(lastRange, read, mismatchCount + 1, failureCount)
                         : completedFuture(Optional.empty());
             }

@@ -6,7 +6,9 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.TieredScenario.DROPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.testkit.SimulatedObjectStore;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,21 @@ final class LostObjectTest {
         tiered.bucket.getObjects().put(key, damaged.put(5, (byte) ~damaged.get(5)));
 
         assertRecordsSurviveDrop();
+    }
+
+    /** The bucket's checker fails the test if the index names a damaged object. */
+    @Test
+    void corruptedResponsesDoNotOverwriteIntactIndex() {
+        tiered.produceBatches(100);
+        tiered.awaitCompleteBucket();
+        tiered.bucket.setFaults(List.of(SimulatedObjectStore.Fault.CORRUPTION), 45);
+
+        tiered.alterSettings(DROPS);
+        scenario.runForMs(30_000);
+        tiered.bucket.setFaults(List.of(), 0);
+
+        tiered.awaitDrops(A, B, C);
+        tiered.assertRecordsAreReadable(0);
     }
 
     @Test
