@@ -105,7 +105,8 @@ public final class TopicOperations {
             replicationFactor = Math.max(replicationFactor, TopicValidation.MIN_REPLICATION_FACTOR);
         }
         TopicValidation.checkReplicationFactor(replicationFactor, config);
-        List<List<Integer>> assignments = assignPartitions(batch, 0, partitionCount, replicationFactor, manual);
+        List<List<Integer>> assignments =
+                assignPartitions(batch, request.name(), 0, partitionCount, replicationFactor, manual);
         TopicValidation.checkValueLengths(config, partitionCount);
         if (limited) {
             checkLimit(image, () -> checkPartitionLimits(batch, assignments));
@@ -140,6 +141,7 @@ public final class TopicOperations {
         }
         List<List<Integer>> assignments = assignPartitions(
                 batch,
+                topic.name(),
                 currentCount,
                 request.newCount() - currentCount,
                 getReplicationFactor(topic),
@@ -218,7 +220,12 @@ public final class TopicOperations {
     }
 
     private List<List<Integer>> assignPartitions(
-            WriteBatch batch, int firstIndex, int count, int replicationFactor, List<List<Integer>> manual) {
+            WriteBatch batch,
+            String topicName,
+            int firstIndex,
+            int count,
+            int replicationFactor,
+            List<List<Integer>> manual) {
         if (count < 1 || count > MAX_PARTITIONS_PER_REQUEST) {
             throw new RequestException(
                     ControllerError.INVALID_PARTITIONS,
@@ -228,7 +235,10 @@ public final class TopicOperations {
 
         batch.countInputs(count);
         if (manual.isEmpty()) {
-            return placerFactory.apply(batch.getState()).placePartitions(firstIndex, count, replicationFactor);
+            ReplicaPlacer placer = placerFactory.apply(batch.getState());
+            return topicName.equals(Topic.OFFSETS_TOPIC_NAME)
+                    ? placer.placeOffsetsPartitions(count, replicationFactor)
+                    : placer.placePartitions(firstIndex, count, replicationFactor);
         }
         if (manual.size() != count) {
             throw new RequestException(

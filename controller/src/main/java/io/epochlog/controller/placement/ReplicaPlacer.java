@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Places the replicas of one request. Confined to the state thread.
@@ -34,6 +35,9 @@ public final class ReplicaPlacer {
      * so it then fetches from fewer brokers, with fewer requests.
      */
     public static final int LEADER_BLOCK_SIZE = 4;
+
+    /** The offsets partitions of ten group names that differ in the last digit. */
+    private static final int MAX_NEIGHBOR_COUNT = 9;
 
     private final RandomGenerator random;
     private final List<Node> ring;
@@ -87,6 +91,55 @@ public final class ReplicaPlacer {
             }
         }
         return assignments;
+    }
+
+    /**
+     * Like {@link #placePartitions}, for the offsets topic. Group names that differ in the last digit map to adjacent partitions, so
+     * these share no replica, and their leaders lie far apart on the ring, where they shed load to different peers.
+     */
+    public List<List<Integer>> placeOffsetsPartitions(int count, int replicationFactor) {
+        checkCapacity(replicationFactor);
+        int neighborCount = Math.min(MAX_NEIGHBOR_COUNT, leaderOrder.size() / replicationFactor - 1);
+        if (neighborCount < 1) {
+            return placePartitions(0, count, replicationFactor);
+        }
+        List<List<Integer>> assignments = new ArrayList<>();
+        Map<Node, Integer> ledCounts = new HashMap<>();
+        while (assignments.size() < count) {
+            List<List<Integer>> neighbors = assignments
+                    .subList(Math.max(0, assignments.size() - neighborCount), assignments.size())
+                    .reversed();
+            for (Node node : ring) {
+                node.neighborWeight = neighbors.stream()
+                        .dropWhile(replicas -> !replicas.contains(node.brokerId))
+                        .count();
+            }
+            Node leader = Collections.min(
+                    leaderOrder,
+                    Comparator.<Node>comparingLong(node -> node.neighborWeight)
+                            .thenComparingInt(node -> ledCounts.getOrDefault(node, 0))
+                            .thenComparingInt(node -> -measureSeparation(node, neighbors)));
+            ledCounts.merge(leader, 1, Integer::sum);
+            assignments.add(selectReplicas(leader, replicationFactor));
+        }
+        return assignments;
+    }
+
+    /** Returns the least distance to the leader of one of {@code neighbors}. That to the nth counts n times. */
+    private int measureSeparation(Node node, List<List<Integer>> neighbors) {
+        return IntStream.range(0, neighbors.size())
+                .map(index -> (index + 1)
+                        * measureDistance(
+                                node,
+                                Objects.requireNonNull(
+                                        nodesById.get(neighbors.get(index).getFirst()))))
+                .min()
+                .orElse(0);
+    }
+
+    private int measureDistance(Node first, Node second) {
+        int distance = Math.abs(first.ringIndex - second.ringIndex);
+        return Math.min(distance, ring.size() - distance);
     }
 
     private List<Integer> selectReplicas(Node leader, int replicationFactor) {
@@ -188,8 +241,7 @@ public final class ReplicaPlacer {
         for (Node other : selected) {
             rackConflicts += other.rack.equals(node.rack) ? 1 : 0;
             hostConflicts += other.host.equals(node.host) ? 1 : 0;
-            int distance = Math.abs(other.ringIndex - node.ringIndex);
-            span = Math.max(span, Math.min(distance, ring.size() - distance));
+            span = Math.max(span, measureDistance(other, node));
         }
         return new Candidate(node, rackConflicts, hostConflicts, span, random.nextInt());
     }
@@ -234,6 +286,8 @@ public final class ReplicaPlacer {
                 return span < other.span;
             } else if (node.live != other.node.live) {
                 return node.live;
+            } else if (node.neighborWeight != other.node.neighborWeight) {
+                return node.neighborWeight < other.node.neighborWeight;
             }
             return getWeight() != other.getWeight() ? getWeight() < other.getWeight() : tieBreaker < other.tieBreaker;
         }
@@ -253,6 +307,9 @@ public final class ReplicaPlacer {
         private int followerCount;
         private int addedCount;
         private int ringIndex;
+
+        /** Positive if a preceding offsets partition has a replica here, and higher the closer that is to the one being placed. */
+        private long neighborWeight;
 
         Node(BrokerState broker, PartitionIndex.BrokerLoad load) {
             brokerId = broker.identity().brokerId();

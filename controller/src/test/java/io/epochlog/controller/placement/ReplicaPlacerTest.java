@@ -111,6 +111,39 @@ public class ReplicaPlacerTest {
                 .allMatch(leaderCount -> Math.abs(leaderCount - (double) topic.size() / brokerCount) < 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        // brokers, racks, consecutive partitions without a common replica
+        "6, 1, 2",
+        "7, 1, 2",
+        "9, 3, 3",
+        "10, 3, 3",
+        "18, 3, 4",
+        "30, 3, 4",
+        "90, 3, 10",
+        "90, 1, 10"
+    })
+    void givesAdjacentOffsetsPartitionsNoCommonReplica(int brokerCount, int rackCount, int disjointCount) {
+        WriteBatch batch = new WriteBatch(new ControllerState());
+        for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
+            addBroker(batch, brokerId, "rack" + brokerId % rackCount, "host" + brokerId, true);
+        }
+        for (int seed = 0; seed < 20; seed++) {
+            List<List<Integer>> topic =
+                    new ReplicaPlacer(batch.getState(), 16, new SplittableRandom(seed)).placeOffsetsPartitions(50, 3);
+
+            for (int index = 0; index + disjointCount <= topic.size(); index++) {
+                assertThat(topic.subList(index, index + disjointCount).stream().flatMap(List::stream))
+                        .doesNotHaveDuplicates();
+            }
+            assertThat(topic).allMatch(replicas -> countDistinct(batch, replicas, BrokerProfile::rack) == rackCount);
+            assertThat(topic.stream()
+                            .collect(Collectors.groupingBy(List::getFirst, Collectors.counting()))
+                            .values())
+                    .allMatch(leaderCount -> leaderCount <= Math.ceilDiv(50, brokerCount) + 1);
+        }
+    }
+
     @Test
     void keepsRacksDistinctWhenOneIsSmallAndFailed() {
         WriteBatch batch = new WriteBatch(new ControllerState());
