@@ -38,7 +38,7 @@ final class RestartProgress {
             return complete;
         }
         boolean acceptsLeadership =
-                Objects.requireNonNull(image.findBroker(identity.brokerId())).acceptsLeadership();
+                Objects.requireNonNull(image.findBroker(identity.brokerId())).acceptsReturn();
         boolean anyUnavailable = false;
         boolean leadershipPending = false;
         PartitionView view = new PartitionView();

@@ -15,8 +15,10 @@ import io.epochlog.controller.admin.TopicIdRetirement;
 import io.epochlog.controller.admin.TopicOperations;
 import io.epochlog.controller.admin.WriteFencing;
 import io.epochlog.controller.balance.BrokerDrainer;
+import io.epochlog.controller.balance.BusyCoordinators;
 import io.epochlog.controller.balance.LeaderBalancer;
 import io.epochlog.controller.balance.LoadBalancer;
+import io.epochlog.controller.balance.LoadShedder;
 import io.epochlog.controller.balance.Reassignments;
 import io.epochlog.controller.common.BrokerReports;
 import io.epochlog.controller.common.ControllerMetrics;
@@ -43,8 +45,10 @@ import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.raft.MetadataLog;
 import io.epochlog.runtime.FeatureVersion;
@@ -93,6 +97,7 @@ final class ActiveController {
     private final TopicIdRetirement topicIdRetirement;
     private final LeaderBalancer balancer;
     private final LoadBalancer loadBalancer;
+    private final LoadShedder shedder;
     private final BrokerDrainer drainer;
     private final FeatureUpgrade upgrade;
     private final BarrierTracker barriers;
@@ -128,10 +133,13 @@ final class ActiveController {
         queue = new WriteQueue(runtime, log, committedState, settings.batchRecordLimit());
         detector = new FailureDetector(
                 runtime, settings.failureDetection(), committedState, exits, queue.createTrigger(this::updateLiveness));
+        BusyCoordinators coordinators = new BusyCoordinators(
+                detector::getObservedMs, settings.leaderBalance().movesPerBroker() > 0);
         LeaderElections elections = new LeaderElections(
                 metrics,
                 brokerId -> detector.isSuspect(brokerId) || detector.hasJustHandedOver(brokerId),
-                detector::isDiskFull);
+                detector::isDiskFull,
+                coordinators);
         reassignments = new Reassignments(
                 metrics,
                 elections,
@@ -157,6 +165,7 @@ final class ActiveController {
                 new TopicIdRetirement(detector::getObservedMs, settings.limits().topicIdLifetimeMs());
         balancer = new LeaderBalancer(elections, detector, settings.leaderBalance());
         loadBalancer = new LoadBalancer(elections, detector, metrics, settings.leaderBalance());
+        shedder = new LoadShedder(elections, detector, coordinators, metrics, settings.leaderBalance());
         upgrade = new FeatureUpgrade(log);
         retentionTime = new RetentionTimeSource(runtime.loop());
         topicDeletions = new TopicDeletions(firstOffsets, retentionTime::getTimeOrZeroMs);
@@ -168,7 +177,7 @@ final class ActiveController {
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         rollbackGuard = new RollbackGuard(reports, detector, elections, settings.batchRecordLimit());
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
-        slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs, loadBalancer::isBusyCoordinator);
+        slowBrokers = new SlowBrokerPolicy(metrics, detector::getObservedMs, coordinators::leadsBusyPartition);
         slowBrokerTrigger = queue.createTrigger(slowBrokers::runRound);
         barrierTrigger = queue.createTrigger(batch -> {
             barriers.runRound(batch);
@@ -178,6 +187,7 @@ final class ActiveController {
         });
         maintenanceTrigger = queue.createTrigger(this::runMaintenance);
         balanceTrigger = queue.createTrigger(batch -> {
+            shedder.runRound(batch);
             balancer.runRound(batch);
             loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
         });
@@ -236,8 +246,13 @@ final class ActiveController {
         return balancer;
     }
 
-    LoadBalancer getLoadBalancer() {
-        return loadBalancer;
+    void recordLoad(BrokerIncarnation broker, LoadReport report) {
+        loadBalancer.recordReport(broker, report);
+        shedder.recordReport(committedState.get().getImage(), report);
+    }
+
+    void recordClientLoad(BrokerIncarnation broker, ClientLoadReport report) {
+        shedder.recordReport(committedState.get().getImage(), broker, report);
     }
 
     /** Notes that {@code broker} has no CPU time to spare. */

@@ -12,6 +12,7 @@ import io.epochlog.controller.publish.DeltaLog;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.MetadataImage;
+import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
@@ -81,7 +82,12 @@ final class BrokerSession {
             }
             case BrokerMessage.ReportLoad(LoadReport report) -> {
                 if (identity != null) {
-                    controller.getLoadBalancer().recordReport(identity, report);
+                    controller.recordLoad(identity, report);
+                }
+            }
+            case BrokerMessage.ReportClientLoad(ClientLoadReport report) -> {
+                if (identity != null) {
+                    controller.recordClientLoad(identity, report);
                 }
             }
             case BrokerMessage.ReportWallClock(long timeMs) -> {

@@ -174,6 +174,12 @@ public final class ControllerNode {
                 "Live brokers that are much slower than their peers.",
                 () -> getImage().listSlowBrokerIds().size());
         metrics.registerGauge(
+                "controller_shedding_brokers",
+                "Live brokers that coordinate a large group or are overloaded, and therefore lead fewer partitions.",
+                () -> getImage().getBrokers().stream()
+                        .filter(broker -> broker.live() && broker.shedding())
+                        .count());
+        metrics.registerGauge(
                 "controller_offline_partitions",
                 "Partitions without a leader.",
                 () -> state.getPartitionIndex().leaderless().size());

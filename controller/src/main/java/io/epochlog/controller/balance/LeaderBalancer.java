@@ -93,14 +93,14 @@ public final class LeaderBalancer {
         if (!moveToPreferred(batch, partitionId)) {
             throw new RequestException(
                     ControllerError.NO_ELIGIBLE_LEADER,
-                    "the preferred brokerId=" + preferredId + " is draining or slow, or is not a live member of isr="
-                            + partition.isr());
+                    "the preferred brokerId=" + preferredId
+                            + " is draining, slow or shedding load, or is not a live member of isr=" + partition.isr());
         }
     }
 
     private boolean moveToPreferred(WriteBatch batch, PartitionId partitionId) {
         int preferredId = batch.getPartition(partitionId).getFinalReplicas().getFirst();
-        return batch.getBroker(preferredId).acceptsLeadership()
+        return batch.getBroker(preferredId).acceptsReturn()
                 && elections.moveLeadership(batch, partitionId, brokerId -> brokerId == preferredId);
     }
 

@@ -8,7 +8,6 @@ import io.epochlog.controller.election.PartitionTransitions;
 import io.epochlog.controller.health.FailureDetector;
 import io.epochlog.controller.placement.LeaderMovePlanner;
 import io.epochlog.metadata.BrokerIncarnation;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.LoadReport;
@@ -48,7 +47,6 @@ public final class LoadBalancer {
     private final ControllerSettings.LeaderBalance settings;
     private final Map<BrokerIncarnation, LoadReport> reports = new LinkedHashMap<>();
     private final Map<Integer, History> historiesByBrokerId = new TreeMap<>();
-    private final BusyCoordinators busyCoordinators = new BusyCoordinators();
     private long windowIndex;
     private boolean balancing;
 
@@ -72,24 +70,13 @@ public final class LoadBalancer {
         return balancing;
     }
 
-    /** Returns whether {@code broker} coordinates a large group. */
-    public boolean isBusyCoordinator(MetadataImage image, BrokerIncarnation broker) {
-        return busyCoordinators.leadsBusyPartition(image, broker);
-    }
-
     /** Evaluates the reports of a window once, in the middle of the next one. */
     public void runRound(WriteBatch batch, long wallClockMs) {
-        if (settings.movesPerBroker() > 0) {
-            busyCoordinators
-                    .selectSuccessors(batch)
-                    .forEach((partitionId, brokerId) -> setFirstReplica(batch, partitionId, brokerId));
-        }
         long currentIndex = (wallClockMs - LoadReport.WINDOW_MS / 2) / LoadReport.WINDOW_MS;
         if (currentIndex == windowIndex) {
             return;
         }
         windowIndex = currentIndex;
-        busyCoordinators.recordReports(batch.getImage(), reports.values(), detector.getObservedMs());
         historiesByBrokerId.keySet().removeIf(brokerId -> batch.getImage().findBroker(brokerId) == null);
         if (windowIndex % WINDOWS_PER_BACKOFF_DECREASE == 0) {
             historiesByBrokerId
@@ -113,7 +100,7 @@ public final class LoadBalancer {
     private boolean isSettled(WriteBatch batch, BrokerIncarnation broker, LoadReport report) {
         int brokerId = broker.brokerId();
         return batch.getImage().isLive(broker)
-                && batch.getBroker(brokerId).acceptsLeadership()
+                && batch.getBroker(brokerId).acceptsReturn()
                 && detector.isHealthyFor(brokerId, settings.delayMs())
                 && !detector.hasJustHandedOver(brokerId)
                 && detector.listFullShardIndexes(brokerId).isEmpty()
@@ -221,13 +208,9 @@ public final class LoadBalancer {
                 && !batch.getState().isAwaitingBarrier(partitionId);
     }
 
-    /** The set of replicas stays the same, so a recovery may undo this, and it needs no barrier (R16). */
-    private static void setFirstReplica(WriteBatch batch, PartitionId partitionId, int brokerId) {
-        PartitionState partition = batch.getPartition(partitionId);
-        List<Integer> replicas = new ArrayList<>(partition.replicas());
-        Collections.swap(replicas, 0, replicas.indexOf(brokerId));
+    static void setFirstReplica(WriteBatch batch, PartitionId partitionId, int brokerId) {
         batch.putPartition(
-                partitionId, PartitionTransitions.changeAssignment(partition, List.copyOf(replicas), List.of()));
+                partitionId, PartitionTransitions.changeFirstReplica(batch.getPartition(partitionId), brokerId));
     }
 
     private static final class History {

@@ -10,6 +10,7 @@ import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import io.epochlog.metadata.control.ControllerReply;
@@ -242,6 +243,10 @@ public final class ControllerClient implements ControllerChannel {
     @Override
     public void sendLoadReport(LoadReport report) {
         shardReports.addLoadReport(0, report);
+    }
+
+    public void sendClientLoadReport(ClientLoadReport report) {
+        sendAdvisory(new BrokerMessage.ReportClientLoad(report), FeatureVersion.V5);
     }
 
     @Override

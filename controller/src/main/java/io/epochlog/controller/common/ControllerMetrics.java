@@ -22,6 +22,7 @@ public final class ControllerMetrics {
     public final Metrics.Counter isrChanges;
     public final Metrics.Counter invalidatedIsrs;
     public final Metrics.Counter loadMoves;
+    public final Metrics.Counter shedLeaderships;
     public final Metrics.Counter earlyReleases;
     private final Map<ElectionKind, Metrics.Counter> electionsByKind = new EnumMap<>(ElectionKind.class);
 
@@ -47,6 +48,9 @@ public final class ControllerMetrics {
                 "ISRs that no longer counted after a possible rollback of the metadata.");
         loadMoves = metrics.createCounter(
                 "controller_load_moves_total", "Changes of a preferred leader that relieved a busy broker.");
+        shedLeaderships = metrics.createCounter(
+                "controller_shed_leaderships_total",
+                "Leaderships moved to relieve a coordinator or an overloaded broker.");
         earlyReleases = metrics.createCounter(
                 "controller_early_purges_total",
                 "Purges of deleted data before undelete.retention.ms, because a disk was filling.");

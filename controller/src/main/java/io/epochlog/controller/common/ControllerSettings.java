@@ -95,11 +95,11 @@ public record ControllerSettings(
      * How leadership returns to the preferred replica.
      *
      * @param delayMs how long a broker must have been healthy first
-     * @param movesPerBroker the most leaderships that one broker receives per round; 0 disables the return
+     * @param movesPerBroker the most leaderships that one broker receives per round; 0 disables the return and load shedding
      * @param maxExcessPercent how far above the mean a broker's load may stay; 0, the default, keeps the preferred replicas
      *     as assigned. With 8, the planned load of the busiest broker fell from up to 1.32 of the mean to 1.03. It is off because
-     *     no latency gain has been measured, while each move interrupts a partition. Turn it on if hot partitions or a large
-     *     group saturate one broker while others have spare CPU (journal/load-balance.md)
+     *     no latency gain has been measured, while each move interrupts a partition. Turn it on if hot partitions
+     *     saturate one broker while others have spare CPU (journal/load-balance.md)
      * @param minLoad the load, in microseconds per second, up to which no broker is worth relieving
      */
     public record LeaderBalance(

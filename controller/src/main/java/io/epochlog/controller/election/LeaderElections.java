@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses and records leaders. Confined to the state thread. Between log entries, every leader is live. */
@@ -30,9 +31,20 @@ public final class LeaderElections {
     private final IntPredicate isSuspect;
     private final ShardPredicate isDiskFull;
     private final ControllerMetrics metrics;
+    private final CoordinatorPlacement coordinators;
+
+    /** Creates elections that know no busy offsets partition. */
+    public LeaderElections(ControllerMetrics metrics, IntPredicate isSuspect, ShardPredicate isDiskFull) {
+        this(metrics, isSuspect, isDiskFull, CoordinatorPlacement.NONE);
+    }
 
     /** {@code isSuspect} names live brokers that may be failing, which are elected last. */
-    public LeaderElections(ControllerMetrics metrics, IntPredicate isSuspect, ShardPredicate isDiskFull) {
+    public LeaderElections(
+            ControllerMetrics metrics,
+            IntPredicate isSuspect,
+            ShardPredicate isDiskFull,
+            CoordinatorPlacement coordinators) {
+        this.coordinators = coordinators;
         this.isDiskFull = isDiskFull;
         this.isSuspect = isSuspect;
         this.metrics = metrics;
@@ -104,7 +116,8 @@ public final class LeaderElections {
                                 partition.replicas(),
                                 partition::getShardIndex,
                                 candidates,
-                                keepsBlock ? listBlockLeaders(batch, partitionId) : Set.of()),
+                                keepsBlock ? listBlockLeaders(batch, partitionId) : Set.of(),
+                                brokerId -> coordinators.rankCandidate(batch.getImage(), partitionId, brokerId)),
                         ElectionKind.CLEAN);
             } else if (leader != null) {
                 electLeader(batch, partitionId, null, ElectionKind.FENCE);
@@ -161,7 +174,8 @@ public final class LeaderElections {
                             partition.getFinalReplicas(),
                             partition::getShardIndex,
                             candidates,
-                            listBlockLeaders(batch, partitionId)),
+                            listBlockLeaders(batch, partitionId),
+                            brokerId -> coordinators.rankCandidate(batch.getImage(), partitionId, brokerId)),
                     ElectionKind.PLANNED);
         }
         return !candidates.isEmpty();
@@ -192,23 +206,26 @@ public final class LeaderElections {
             List<Integer> replicas,
             IntUnaryOperator shardIndexByBrokerId,
             List<BrokerIncarnation> candidates) {
-        return selectLeader(batch, replicas, shardIndexByBrokerId, candidates, Set.of());
+        return selectLeader(batch, replicas, shardIndexByBrokerId, candidates, Set.of(), _ -> 0);
     }
 
     /**
-     * Selects among equally safe candidates: healthy and with disk space first, then the preferred one, then one of {@code
-     * blockLeaderIds}, then the least elected so far.
+     * Selects among equally safe candidates: healthy and with disk space first, then by {@code coordinatorRank}, then one that
+     * is not shedding, then the preferred one, then one of {@code blockLeaderIds}, then the least elected so far.
      */
     private BrokerIncarnation selectLeader(
             WriteBatch batch,
             List<Integer> replicas,
             IntUnaryOperator shardIndexByBrokerId,
             List<BrokerIncarnation> candidates,
-            Set<Integer> blockLeaderIds) {
+            Set<Integer> blockLeaderIds,
+            ToLongFunction<Integer> coordinatorRank) {
         Comparator<Integer> order = Comparator.<Integer, Boolean>comparing(isSuspect::test)
                 .thenComparing(brokerId -> isDiskFull.testShard(brokerId, shardIndexByBrokerId.applyAsInt(brokerId)))
                 .thenComparing(brokerId -> batch.getBroker(brokerId).draining())
                 .thenComparing(brokerId -> batch.getBroker(brokerId).slow())
+                .thenComparingLong(coordinatorRank)
+                .thenComparing(brokerId -> batch.getBroker(brokerId).shedding())
                 .thenComparing(brokerId -> !brokerId.equals(replicas.getFirst()))
                 .thenComparing(brokerId -> !blockLeaderIds.contains(brokerId))
                 .thenComparingInt(batch::getElectionCount)
@@ -223,6 +240,12 @@ public final class LeaderElections {
     public void electLeader(
             WriteBatch batch, PartitionId partitionId, @Nullable BrokerIncarnation leader, ElectionKind kind) {
         PartitionState partition = batch.getPartition(partitionId);
+        // A later reordering would begin another epoch, in which the coordinator loads its groups again.
+        PartitionState reordered = leader != null
+                        && (kind == ElectionKind.CLEAN || kind == ElectionKind.PLANNED)
+                        && coordinators.staysWithSuccessor(batch, partitionId, leader.brokerId())
+                ? PartitionTransitions.changeFirstReplica(partition, leader.brokerId())
+                : partition;
         List<BrokerIncarnation> orderedIsr = partition.isr().stream()
                 .sorted(Comparator.comparing(
                         member -> !Credibility.isCredible(batch.getState(), partitionId, partition, member.brokerId())))
@@ -230,7 +253,7 @@ public final class LeaderElections {
         batch.putPartition(
                 partitionId,
                 PartitionTransitions.changeLeader(
-                        partition, leader, orderedIsr, kind, batch.getImage().getFeatureVersion()));
+                        reordered, leader, orderedIsr, kind, batch.getImage().getFeatureVersion()));
         if (leader != null) {
             batch.countElection(leader.brokerId());
         }

@@ -10,6 +10,7 @@ import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,6 +76,13 @@ public final class PartitionTransitions {
     public static PartitionState changeAssignment(
             PartitionState state, List<Integer> replicas, List<Integer> targetReplicas) {
         return continueInEpoch(state, Math.incrementExact(state.epoch()), replicas, targetReplicas);
+    }
+
+    /** The set of replicas stays the same, so a recovery may undo this, and it needs no barrier (R16). */
+    public static PartitionState changeFirstReplica(PartitionState state, int brokerId) {
+        List<Integer> replicas = new ArrayList<>(state.replicas());
+        Collections.swap(replicas, 0, replicas.indexOf(brokerId));
+        return changeAssignment(state, List.copyOf(replicas), List.of());
     }
 
     /** S19: the leader continues in {@code epoch}. The gaps of pending elections move there, since its log may get any lower epoch. */

@@ -2,6 +2,7 @@ package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
 import io.epochlog.metadata.control.LoadReport;
@@ -149,6 +150,11 @@ public sealed interface BrokerMessage {
     @WireTag(420)
     @Since(4)
     record ReportLoad(LoadReport report) implements BrokerMessage {}
+
+    /** Sent every second by a broker whose clients' load is not negligible. It has no answer. */
+    @WireTag(910)
+    @Since(5)
+    record ReportClientLoad(ClientLoadReport report) implements BrokerMessage {}
 
     /**
      * R11: the time by which the broker expires records, or {@code Long.MAX_VALUE} if its clocks disagree. Repeated from the
