@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.RemotePointer;
+import io.epochlog.replication.api.LoadDemand;
 import io.epochlog.tiering.common.ChecksumException;
 import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
@@ -114,9 +115,10 @@ final class PartitionObjects {
     }
 
     /** The buffer is shared, so callers do not change its position. */
-    CompletableFuture<ByteBuffer> loadBatches(IndexEntry block) {
+    CompletableFuture<ByteBuffer> loadBatches(IndexEntry block, LoadDemand demand) {
         return context.blocks.getOrLoad(
                 createKey(block.range()),
+                demand,
                 () -> readRange(block.range()).thenApply(batches -> {
                     context.metrics.readBytes.add(batches.remaining());
                     return batches;

@@ -168,7 +168,8 @@ final class RemoteTimestampSearch {
                 return Futures.createCompleted();
             }
             return entry.level() == IndexEntry.BLOCK_LEVEL
-                    ? objects.loadBatches(entry).thenCompose(batches -> visitor.apply(entry, batches))
+                    ? objects.loadBatches(entry, ObjectCache.PERMANENT_DEMAND)
+                            .thenCompose(batches -> visitor.apply(entry, batches))
                     : objects.loadChildren(entry)
                             .thenCompose(children -> visitBlocks(children, backward, isCandidate, visitor));
         });

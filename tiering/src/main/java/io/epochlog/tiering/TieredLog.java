@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.RemotePointer;
+import io.epochlog.replication.api.LoadDemand;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.storage.common.Search;
@@ -64,11 +65,11 @@ final class TieredLog implements RemoteLog {
     }
 
     @Override
-    public CompletableFuture<Block> loadBlock(long offset) {
+    public CompletableFuture<Block> loadBlock(long offset, LoadDemand demand) {
         CompletableFuture<Block> block = findBlock(offset)
-                .thenCompose(entry -> objects.loadBatches(entry)
+                .thenCompose(entry -> objects.loadBatches(entry, demand)
                         .thenApply(batches ->
-                                new RemoteBlock(entry, batches, reachedEnd -> handleRead(entry, reachedEnd))));
+                                new RemoteBlock(entry, batches, reachedEnd -> handleRead(entry, reachedEnd, demand))));
         if (block.isDone() && !block.isCompletedExceptionally()) {
             return block;
         }
@@ -205,21 +206,21 @@ final class TieredLog implements RemoteLog {
         return locations.findBlock(getPointer(), offset);
     }
 
-    private void handleRead(IndexEntry block, boolean reachedEnd) {
+    private void handleRead(IndexEntry block, boolean reachedEnd, LoadDemand demand) {
         if (reachedEnd) {
             context.blocks.markConsumed(objects.createKey(block.range()));
         }
-        prefetchBlocks(block.endOffset(), PREFETCH_BLOCK_COUNT);
+        prefetchBlocks(block.endOffset(), PREFETCH_BLOCK_COUNT, demand);
     }
 
     /** S14: the blocks load in parallel. */
-    private void prefetchBlocks(long offset, int blockCount) {
-        if (blockCount > 0 && offset < leader.getLog().getLogStartOffset()) {
+    private void prefetchBlocks(long offset, int blockCount, LoadDemand demand) {
+        if (blockCount > 0 && !demand.hasEnded() && offset < leader.getLog().getLogStartOffset()) {
             String action = "prefetch from partition=" + leader.getPartitionId();
             context.handleResult(findBlock(offset), action, block -> {
                 if (block != null && context.blocks.mayPrefetch(objects.createKey(block.range()))) {
-                    context.handleResult(objects.loadBatches(block), action, _ -> {});
-                    prefetchBlocks(block.endOffset(), blockCount - 1);
+                    context.handleResult(objects.loadBatches(block, demand), action, _ -> {});
+                    prefetchBlocks(block.endOffset(), blockCount - 1, demand);
                 }
             });
         }

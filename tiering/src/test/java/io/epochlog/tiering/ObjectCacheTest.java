@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.replication.api.LoadDemand;
 import io.epochlog.testkit.Simulation;
 import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
@@ -42,6 +43,21 @@ class ObjectCacheTest {
     }
 
     @Test
+    void endOfDemandReleasesBlocksAndDropsQueuedLoadsUnlessAnotherReaderNeedsThem() {
+        LoadDemand demand = new LoadDemand();
+        Stream.of("a", "b", "c", "d", "e").forEach(name -> loadBlock(name, demand));
+        CompletableFuture<String> shared = loadBlock("d");
+        CompletableFuture<String> other = loadBlock("f");
+
+        demand.endDemand();
+        simulation.runUntil(other::isDone, 100);
+
+        assertThat(shared).isCompletedWithValue("d");
+        assertThat(loadCount).isEqualTo(4);
+        assertThat(cache.containsKey(createKey("c"))).isFalse();
+    }
+
+    @Test
     void failureIsNotCached() {
         assertThat(cache.getOrLoad(createKey("a"), () -> failedFuture(new TieringException("failed"))))
                 .isCompletedExceptionally();
@@ -49,7 +65,11 @@ class ObjectCacheTest {
     }
 
     private CompletableFuture<String> loadBlock(String name) {
-        return cache.getOrLoad(createKey(name), () -> {
+        return loadBlock(name, ObjectCache.PERMANENT_DEMAND);
+    }
+
+    private CompletableFuture<String> loadBlock(String name, LoadDemand demand) {
+        return cache.getOrLoad(createKey(name), demand, () -> {
             loadCount++;
             return completedFuture(name);
         });

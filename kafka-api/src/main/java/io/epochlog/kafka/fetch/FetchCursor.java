@@ -186,7 +186,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
 
     void cancelSubscription() {
         if (remoteReader != null) {
-            remoteReader.cancelLoad();
+            remoteReader.closeReader();
             remoteReader = null;
         }
         if (replica instanceof PartitionLeader leader) {

@@ -1,5 +1,6 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.replication.api.LoadDemand;
 import io.epochlog.replication.api.RemoteLog;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class RemoteReader {
 
     private final RemoteLog log;
     private final Runnable onCompletion;
+    private final LoadDemand demand = new LoadDemand();
     private long loadingOffset = NONE;
     private long failedOffset = NONE;
 
@@ -27,7 +29,7 @@ final class RemoteReader {
             return offset == failedOffset;
         }
         cancelLoad();
-        CompletableFuture<RemoteLog.Block> block = log.loadBlock(offset);
+        CompletableFuture<RemoteLog.Block> block = log.loadBlock(offset, demand);
         if (block.isDone()) {
             return true;
         }
@@ -46,10 +48,18 @@ final class RemoteReader {
     RemoteLog.@Nullable Block takeBlock(long offset) {
         boolean failed = offset == failedOffset;
         failedOffset = NONE;
-        return failed ? null : log.loadBlock(offset).exceptionally(_ -> null).getNow(null);
+        return failed
+                ? null
+                : log.loadBlock(offset, demand).exceptionally(_ -> null).getNow(null);
     }
 
-    void cancelLoad() {
+    /** Releases the queued loads and the unread blocks that no other reader needs. */
+    void closeReader() {
+        cancelLoad();
+        demand.endDemand();
+    }
+
+    private void cancelLoad() {
         loadingOffset = NONE;
         failedOffset = NONE;
     }

@@ -23,7 +23,7 @@ public interface RemoteLog {
     boolean isLogStartKnown();
 
     /** Loads the batches around {@code offset}. The result is complete at once if they are in memory. Callers do not retain it. */
-    CompletableFuture<Block> loadBlock(long offset);
+    CompletableFuture<Block> loadBlock(long offset, LoadDemand demand);
 
     /**
      * Extends the result of a {@link PartitionLog#findOffsetByTimestamp} that began at {@code localStartOffset} to the earlier records. The

@@ -76,7 +76,6 @@ final class OpenBucketStallsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void exitedConsumerDoesNotDelayOtherReads() {
         long delayMs = runSetUp(() -> {
             ClusterScenario scenario = createDroppedPartitions();
