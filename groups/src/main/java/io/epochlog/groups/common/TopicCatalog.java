@@ -10,6 +10,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** The names, IDs and partition counts of the topics in one metadata image, as Kafka's state machine reads them. Immutable. */
 public final class TopicCatalog implements CoordinatorMetadataImage {
     private final MetadataImage image;
-    private final Map<String, TopicMetadata> topicsByName = new LinkedHashMap<>();
-    private final Map<Uuid, TopicMetadata> topicsById = new LinkedHashMap<>();
-    private final Map<String, Topic> lastHiddenTopicsByName = new LinkedHashMap<>();
+    private final Map<String, TopicMetadata> topicsByName;
+    private final Map<Uuid, TopicMetadata> topicsById;
+    private final Map<String, UUID> lastHiddenIdsByName;
+    private final int hiddenTopicCount;
 
     private record TopicEntry(String name, Uuid id, int partitionCount) implements TopicMetadata {
         /** The built-in assignors ignore racks. Kafka sorts the result in place. */
@@ -54,6 +56,9 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
      */
     public TopicCatalog(MetadataImage image) {
         this.image = image;
+        topicsByName = new LinkedHashMap<>();
+        topicsById = new LinkedHashMap<>();
+        lastHiddenIdsByName = new LinkedHashMap<>();
         for (Topic topic : image.listVisibleTopics()) {
             if (!topic.isInternal() && !image.isUndeletionUnstable(topic)) {
                 Uuid topicId = toKafkaUuid(topic.getClientId());
@@ -63,13 +68,54 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
                 topicsById.put(topicId, entry);
             }
         }
-        image.listHiddenTopics().stream()
+        List<Topic> hiddenTopics = image.listHiddenTopics();
+        hiddenTopicCount = hiddenTopics.size();
+        hiddenTopics.stream()
                 .filter(topic -> topic.getUndeleteState().deletionIndex()
                         == getDeletedNames().getDeletionIndex(topic.name()))
-                .forEach(topic -> lastHiddenTopicsByName.put(topic.name(), topic));
+                .forEach(topic -> lastHiddenIdsByName.put(topic.name(), topic.id()));
     }
 
+    private TopicCatalog(MetadataImage image, TopicCatalog previous) {
+        this.image = image;
+        topicsByName = previous.topicsByName;
+        topicsById = previous.topicsById;
+        lastHiddenIdsByName = previous.lastHiddenIdsByName;
+        hiddenTopicCount = previous.hiddenTopicCount;
+    }
+
+    /** Returns the catalog of {@code nextImage}. Most images change only partitions, brokers or uploads, and share this one's maps. */
+    public TopicCatalog createNext(MetadataImage nextImage) {
+        return hasSameTopics(nextImage) ? new TopicCatalog(nextImage, this) : new TopicCatalog(nextImage);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasSameTopics(MetadataImage other) {
+        if (other.getDeletedNames() != getDeletedNames()
+                || other.getHistory().stableBarrier() != image.getHistory().stableBarrier()
+                || other.getTopics().size() != image.getTopics().size()) {
+            return false;
+        }
+        Iterator<Topic> otherTopics = other.getTopics().iterator();
+        for (Topic topic : image.getTopics()) {
+            Topic otherTopic = otherTopics.next();
+            if (topic != otherTopic
+                    && !(topic.id().equals(otherTopic.id())
+                            && topic.name().equals(otherTopic.name())
+                            && topic.getUndeleteState().equals(otherTopic.getUndeleteState())
+                            && topic.partitions().size()
+                                    == otherTopic.partitions().size())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
     public Delta computeDelta(TopicCatalog next) {
+        if (next.topicsById == topicsById) {
+            return new Delta(List.of(), List.of(), Set.of(), this);
+        }
         Delta delta = new Delta(new ArrayList<>(), new ArrayList<>(), new LinkedHashSet<>(topicsById.keySet()), this);
         next.topicsById.forEach((topicId, topic) -> {
             if (!delta.deletedTopicIds().remove(topicId)) {
@@ -166,7 +212,8 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     public @Nullable Topic findLastDeletedTopic(String topicName) {
         Topic topic = image.findTopic(topicName);
         if (topic == null) {
-            return lastHiddenTopicsByName.get(topicName);
+            UUID hiddenId = lastHiddenIdsByName.get(topicName);
+            return hiddenId == null ? null : image.findTopic(hiddenId);
         }
         // R12: a successor begins at the end offset of its name or above it, and every deleted topic below it.
         MetadataRecord.PutDeletedName entry = getDeletedNames().entriesByName().get(topicName);
@@ -209,7 +256,7 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     }
 
     public int getHiddenTopicCount() {
-        return image.listHiddenTopics().size();
+        return hiddenTopicCount;
     }
 
     /** Returns the {@link Topic#id} for an ID from Kafka's protocol. */

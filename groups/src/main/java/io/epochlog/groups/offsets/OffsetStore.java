@@ -24,6 +24,8 @@ public final class OffsetStore {
     private static final int GROUP_OVERHEAD_BYTES = 200;
 
     private final Map<String, GroupOffsets> groups = new LinkedHashMap<>();
+    private final KeyCounts<Uuid> topicIds = new KeyCounts<>();
+    private final KeyCounts<String> topicNames = new KeyCounts<>();
     private long offsetCount;
     private long keyBytes;
     private long heapBytes;
@@ -73,6 +75,8 @@ public final class OffsetStore {
             });
             topic = new TopicOffsets(group.groupId(), change.topicName(), change.topicId());
             group.topicsByName().put(change.topicName(), topic);
+            topicIds.addKey(change.topicId());
+            topicNames.addKey(change.topicName());
         }
         topic.applyChange(change);
         addToTotals(topic, 1);
@@ -125,11 +129,18 @@ public final class OffsetStore {
         return Collections.unmodifiableSet(groups.keySet());
     }
 
+    /** Visits no group unless a topic meets {@code condition}. */
+    public List<TopicOffsets> selectTopicsById(Predicate<Uuid> condition) {
+        return topicIds.selectElements(condition, this::streamTopics, TopicOffsets::getTopicId);
+    }
+
+    /** Like {@link #selectTopicsById}. */
+    public List<TopicOffsets> selectTopicsByName(Predicate<String> condition) {
+        return topicNames.selectElements(condition, this::streamTopics, TopicOffsets::getTopicName);
+    }
+
     public void removeTopics(Predicate<Uuid> isDeleted) {
-        streamTopics()
-                .filter(topic -> isDeleted.test(topic.getTopicId()))
-                .toList()
-                .forEach(this::removeTopic);
+        selectTopicsById(isDeleted).forEach(this::removeTopic);
     }
 
     public void removeEmptyGroups() {
@@ -164,6 +175,8 @@ public final class OffsetStore {
     private void removeTopic(TopicOffsets topic) {
         addToTotals(topic, -1);
         topic.discardBlocks();
+        topicIds.removeKey(topic.getTopicId());
+        topicNames.removeKey(topic.getTopicName());
         Objects.requireNonNull(groups.get(topic.getGroupId())).topicsByName().remove(topic.getTopicName());
     }
 

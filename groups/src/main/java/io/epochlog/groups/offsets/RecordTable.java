@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ public final class RecordTable<K, V> {
     private final SequencedMap<K, V> values = new LinkedHashMap<>();
     private final Set<K> changedKeys = new LinkedHashSet<>();
     private Runnable changeListener = () -> {};
+    private Consumer<K> additionListener = _ -> {};
+    private Consumer<K> removalListener = _ -> {};
     private long heapBytes;
 
     /** Takes the fields of a record. The value of a tombstone is null. */
@@ -75,6 +79,15 @@ public final class RecordTable<K, V> {
         changeListener = listener;
     }
 
+    /** Returns a view of the distinct values of one component of the keys. Call it at most once. */
+    public <C> KeyCounts<C> countKeys(Function<K, C> componentGetter) {
+        KeyCounts<C> counts = new KeyCounts<>();
+        additionListener = key -> counts.addKey(componentGetter.apply(key));
+        removalListener = key -> counts.removeKey(componentGetter.apply(key));
+        values.keySet().forEach(additionListener);
+        return counts;
+    }
+
     public void writeChanges(RecordSink sink) {
         changedKeys.forEach(key -> writeRecord(key, sink));
         changedKeys.clear();
@@ -98,6 +111,9 @@ public final class RecordTable<K, V> {
 
     private void storeValue(K key, @Nullable V value) {
         V previous = value == null ? values.remove(key) : values.putLast(key, value);
+        if ((previous == null) != (value == null)) {
+            (value == null ? removalListener : additionListener).accept(key);
+        }
         heapBytes += (value == null ? 0 : heapEstimator.applyAsLong(value))
                 - (previous == null ? 0 : heapEstimator.applyAsLong(previous));
     }

@@ -19,6 +19,7 @@ import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Mailbox;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.StepQueue;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.runtime.order.StampTable;
 import java.util.LinkedHashSet;
@@ -42,6 +43,10 @@ import org.slf4j.LoggerFactory;
 public final class GroupThread implements GroupContext {
     private static final Logger LOG = LoggerFactory.getLogger(GroupThread.class);
     private static final long REFUSAL_LOG_INTERVAL_MS = 10_000;
+    private static final int REVIEW_WINDOW_SIZE = 256;
+
+    /** An image that has waited this long is replaced by the newest one, so that no backlog of reviews precedes a request. */
+    private static final long MAX_IMAGE_WAIT_MS = 100;
 
     /** The heap of the {@link StampTable}, relative to {@code group.offsets.max.bytes} and in addition to it. */
     private static final int STAMP_HEAP_PERCENT = 5;
@@ -53,17 +58,22 @@ public final class GroupThread implements GroupContext {
     private final MarkerSender markerSender;
     private final Mailbox inbox;
     private final Mailbox outbox;
-    private MetadataImage postedImage = MetadataImage.EMPTY;
+    private volatile PostedImage postedImage = new PostedImage(MetadataImage.EMPTY, 0, 0);
 
+    private long appliedSequence;
     private final MemberMemory memberMemory;
     private final RegexMatcher regexMatcher;
     private final SessionClock sessionClock;
+    private final StepQueue reviewSteps;
+    private final Metrics.Counter topicReviews;
     private final StampTable stamps;
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
     private final Set<CoordinatorPartition> coordinatorPartitions = new LinkedHashSet<>();
     private @Nullable KafkaShardFactory factory;
     private @Nullable TopicCatalog topics;
+
+    private record PostedImage(MetadataImage image, long sequence, long postTimeMs) {}
 
     GroupThread(
             NodeRuntime runtime,
@@ -88,6 +98,11 @@ public final class GroupThread implements GroupContext {
                 Math.toIntExact(settings.maxOffsetBytes() * STAMP_HEAP_PERCENT / 100 / StampTable.ENTRY_HEAP_BYTES));
         this.regexMatcher = new RegexMatcher(loop);
         this.sessionClock = new SessionClock(loop);
+        this.topicReviews = runtime.metrics()
+                .createCounter(
+                        "group_topic_reviews_total",
+                        "Reviews of all groups after a change of the topics. Changes share one while the group thread is behind.");
+        this.reviewSteps = new StepQueue(loop, REVIEW_WINDOW_SIZE);
         loop.execute(this::loadKafkaClasses);
         startMonitor(
                 runtime.metrics(), PositionMonitor.Check.EXPIRED, retentionChannel, RetentionRequest.Bound.LOG_START);
@@ -123,7 +138,7 @@ public final class GroupThread implements GroupContext {
                         }));
     }
 
-    /** Runs {@code task} on the group thread, where it sees the topics of the current image. */
+    /** Runs {@code task} on the group thread, where it sees the topics of the current image or a later one. */
     void postTask(Runnable task) {
         postImage();
         inbox.execute(task);
@@ -132,9 +147,11 @@ public final class GroupThread implements GroupContext {
     /** Passes the current image to the group thread, if it has changed. */
     void postImage() {
         MetadataImage image = controller.getImage();
-        if (image.getIndex() != postedImage.getIndex()) {
-            postedImage = image;
-            inbox.execute(() -> updateTopics(new TopicCatalog(image)));
+        PostedImage previous = postedImage;
+        if (image.getIndex() != previous.image().getIndex()) {
+            PostedImage posted = new PostedImage(image, previous.sequence() + 1, loop.getMonotonicMs());
+            postedImage = posted;
+            inbox.execute(() -> applyImage(posted));
         }
     }
 
@@ -187,6 +204,11 @@ public final class GroupThread implements GroupContext {
         return sessionClock;
     }
 
+    /** Returns the queue for requests about the transactions that have pending offsets. */
+    StepQueue getReviewSteps() {
+        return reviewSteps;
+    }
+
     StampTable getStamps() {
         return stamps;
     }
@@ -237,6 +259,14 @@ public final class GroupThread implements GroupContext {
         factory.createShard(new GroupScheduler(loop, sessionClock, _ -> {}));
     }
 
+    private void applyImage(PostedImage posted) {
+        if (posted.sequence() > appliedSequence) {
+            PostedImage next = loop.getMonotonicMs() - posted.postTimeMs() >= MAX_IMAGE_WAIT_MS ? postedImage : posted;
+            appliedSequence = next.sequence();
+            updateTopics(getTopics().createNext(next.image()));
+        }
+    }
+
     private void updateTopics(TopicCatalog nextTopics) {
         TopicCatalog.Delta delta = getTopics().computeDelta(nextTopics);
         // The delta omits a topic that was both created and deleted since the previous catalog, and the purge of a
@@ -247,6 +277,7 @@ public final class GroupThread implements GroupContext {
         boolean becameStable = nextTopics.isStable() && !getTopics().isStable();
         topics = nextTopics;
         if (hasDeletion || becameStable || !delta.isEmpty()) {
+            topicReviews.increment();
             List.copyOf(coordinatorPartitions)
                     .forEach(coordinatorPartition -> coordinatorPartition.handleTopicChanges(delta));
         }

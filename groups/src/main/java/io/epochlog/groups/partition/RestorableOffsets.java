@@ -4,6 +4,7 @@ import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.KeyCounts;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.groups.offsets.SavedOffsets;
@@ -16,8 +17,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -29,34 +33,33 @@ public final class RestorableOffsets {
     private final CoordinatorPartition coordinatorPartition;
     private final RecordTable<SavedOffsets.Key, SavedOffsets> hiddenOffsets;
     private final RecordTable<SavedOffsets.Key, SavedOffsets> deletedOffsets;
+    private final KeyCounts<UUID> hiddenTopicIds;
+    private final KeyCounts<UUID> deletedTopicIds;
 
     RestorableOffsets(CoordinatorPartition coordinatorPartition, CoordinatorPartitionTables tables) {
         this.coordinatorPartition = coordinatorPartition;
         hiddenOffsets = tables.hiddenOffsets();
         deletedOffsets = tables.deletedOffsets();
+        hiddenTopicIds = hiddenOffsets.countKeys(SavedOffsets.Key::topicId);
+        deletedTopicIds = deletedOffsets.countKeys(SavedOffsets.Key::topicId);
         deletedOffsets.sortValues(Comparator.comparingLong(SavedOffsets::checkpointMs));
     }
 
     /** Must precede every commit on the current topics, since one for a successor replaces the offsets under its name. */
     void reviewTopics() {
         TopicCatalog topics = coordinatorPartition.getTopics();
-        coordinatorPartition
-                .getOffsets()
-                .streamTopics()
-                .filter(stored -> mayBeRestored(stored.getTopicId()))
-                .toList()
-                .forEach(this::hideOffsets);
-        List.copyOf(hiddenOffsets.getValues()).forEach(this::resolveAlias);
-        for (SavedOffsets saved : List.copyOf(hiddenOffsets.getValues())) {
-            Topic topic = topics.findStoredTopic(saved.key().topicId());
-            if (topic != null && !topic.isHidden() && !topics.isUndeletionUnstable(topic)) {
-                hiddenOffsets.putValue(saved.key(), null);
-                restoreOffsets(saved, topic);
-            } else if (topics.isPurgeStable(saved.key().topicId())) {
-                // Deletion evidence: the stable removal of the topic ID.
-                hiddenOffsets.putValue(saved.key(), null);
-            }
+        coordinatorPartition.getOffsets().selectTopicsById(this::mayBeRestored).forEach(this::hideOffsets);
+        selectHiddenOffsets(topicId ->
+                        !topics.resolveId(TopicCatalog.toKafkaUuid(topicId)).equals(topicId))
+                .forEach(this::resolveAlias);
+        for (SavedOffsets saved : selectHiddenOffsets(this::isUndeleted)) {
+            hiddenOffsets.putValue(saved.key(), null);
+            restoreOffsets(
+                    saved,
+                    Objects.requireNonNull(topics.findStoredTopic(saved.key().topicId())));
         }
+        // Deletion evidence: the stable removal of the topic ID.
+        selectHiddenOffsets(topics::isPurgeStable).forEach(saved -> hiddenOffsets.putValue(saved.key(), null));
         coordinatorPartition.getTransactions().getPendingOffsets().renameTopics(topics);
     }
 
@@ -99,7 +102,7 @@ public final class RestorableOffsets {
 
     /** Returns whether the group has committed or pending offsets that an undeletion would return. */
     public boolean hasHiddenOffsets(String groupId) {
-        return !listSavedOffsets(hiddenOffsets, groupId).isEmpty()
+        return !listSavedOffsets(hiddenOffsets, hiddenTopicIds, groupId).isEmpty()
                 || listPendingOffsets(groupId).stream()
                         .anyMatch(pending -> mayBeRestored(TopicCatalog.toKafkaUuid(pending.topicId())));
     }
@@ -126,7 +129,7 @@ public final class RestorableOffsets {
 
     /** The group's offsets no longer return with their topics. */
     public void handleGroupDeletion(String groupId) {
-        for (SavedOffsets saved : listSavedOffsets(hiddenOffsets, groupId)) {
+        for (SavedOffsets saved : listSavedOffsets(hiddenOffsets, hiddenTopicIds, groupId)) {
             hiddenOffsets.putValue(saved.key(), null);
             saveDeletedOffsets(saved.key(), saved.listOffsets());
         }
@@ -136,7 +139,7 @@ public final class RestorableOffsets {
     /** Omits the topics that are hidden. */
     public List<DeletedOffset> listDeletedOffsets(String groupId) {
         List<DeletedOffset> result = new ArrayList<>();
-        for (SavedOffsets saved : listSavedOffsets(deletedOffsets, groupId)) {
+        for (SavedOffsets saved : listSavedOffsets(deletedOffsets, deletedTopicIds, groupId)) {
             Topic topic =
                     coordinatorPartition.getTopics().findStoredTopic(saved.key().topicId());
             if (topic != null && !topic.isHidden()) {
@@ -191,6 +194,19 @@ public final class RestorableOffsets {
         return coordinatorPartition.getTransactions().getPendingOffsets().listOffsets(groupId);
     }
 
+    private List<SavedOffsets> selectHiddenOffsets(Predicate<UUID> topicCondition) {
+        return hiddenTopicIds.selectElements(
+                topicCondition,
+                hiddenOffsets.getValues()::stream,
+                saved -> saved.key().topicId());
+    }
+
+    private boolean isUndeleted(UUID topicId) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        Topic topic = topics.findStoredTopic(topicId);
+        return topic != null && !topic.isHidden() && !topics.isUndeletionUnstable(topic);
+    }
+
     private boolean mayBeRestored(Uuid clientTopicId) {
         TopicCatalog topics = coordinatorPartition.getTopics();
         return topics.isHiddenOrRenamed(clientTopicId) || topics.mayUndoPurge(clientTopicId);
@@ -198,12 +214,13 @@ public final class RestorableOffsets {
 
     /** The metadata drops a topic's aliases with it, so the offsets that were saved after a purge, and last, can have one as their key. */
     private void resolveAlias(SavedOffsets saved) {
-        SavedOffsets.Key key = createKey(
-                saved.key().groupId(), TopicCatalog.toKafkaUuid(saved.key().topicId()));
-        if (!key.equals(saved.key())) {
-            hiddenOffsets.putValue(saved.key(), null);
-            saveOffsets(hiddenOffsets, key, saved.listOffsets());
-        }
+        hiddenOffsets.putValue(saved.key(), null);
+        saveOffsets(
+                hiddenOffsets,
+                createKey(
+                        saved.key().groupId(),
+                        TopicCatalog.toKafkaUuid(saved.key().topicId())),
+                saved.listOffsets());
     }
 
     /** The topic is not its own successor, so the marker of its deletion implies no offsets in it. */
@@ -273,9 +290,10 @@ public final class RestorableOffsets {
     }
 
     private static List<SavedOffsets> listSavedOffsets(
-            RecordTable<SavedOffsets.Key, SavedOffsets> table, String groupId) {
-        return table.getValues().stream()
-                .filter(saved -> saved.key().groupId().equals(groupId))
+            RecordTable<SavedOffsets.Key, SavedOffsets> table, KeyCounts<UUID> topicIds, String groupId) {
+        return topicIds.streamKeys()
+                .map(topicId -> table.findValue(new SavedOffsets.Key(groupId, topicId)))
+                .filter(Objects::nonNull)
                 .toList();
     }
 }

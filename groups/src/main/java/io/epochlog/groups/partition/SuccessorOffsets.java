@@ -5,6 +5,7 @@ import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.log.OffsetMemory;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.DeletionMarker;
+import io.epochlog.groups.offsets.KeyCounts;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.groups.offsets.TopicOffsets;
@@ -12,12 +13,14 @@ import io.epochlog.metadata.DeletedNames;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -46,6 +49,9 @@ public final class SuccessorOffsets {
 
     /** Below feature version 4, the log cannot hold these markers. */
     private final Map<String, Set<String>> markedNamesByGroupId = new LinkedHashMap<>();
+
+    private final KeyCounts<String> markedNames = new KeyCounts<>();
+    private final Set<DeletionMarker> unstoredMarkers = new LinkedHashSet<>();
 
     /** The catalog of the previous review; null after a load. */
     private @Nullable TopicCatalog reviewedTopics;
@@ -76,20 +82,20 @@ public final class SuccessorOffsets {
     /** Must follow {@link #markDeletions}, and precede every operation of a group on the current topics. */
     void reviewMarkers(Set<String> markedGroupIds) {
         Set<String> staleGroupIds = new TreeSet<>();
-        for (DeletionMarker marker : listMarkers()) {
-            TopicMetadata successor = findSuccessor(marker);
-            if (successor != null && groups.getGroupIds().contains(marker.groupId())) {
-                if (coordinatorPartition.getTopics().mayReuseOffsets(successor)) {
-                    staleGroupIds.add(marker.groupId());
-                }
-                if (tryReplaceMarker(marker)) {
-                    continue;
+        for (String groupId : markedNamesByGroupId.isEmpty() ? Set.<String>of() : groups.getGroupIds()) {
+            for (DeletionMarker marker : listMarkers(groupId)) {
+                TopicMetadata successor = findSuccessor(marker);
+                if (successor != null) {
+                    if (coordinatorPartition.getTopics().mayReuseOffsets(successor)) {
+                        staleGroupIds.add(groupId);
+                    }
+                    tryReplaceMarker(marker);
                 }
             }
-            if (coordinatorPartition.getTopics().getFeatureVersion() >= FeatureVersion.V4
-                    && markers.findValue(marker) == null) {
-                markers.putValue(marker, marker);
-            }
+        }
+        if (coordinatorPartition.getTopics().getFeatureVersion() >= FeatureVersion.V4) {
+            unstoredMarkers.forEach(marker -> markers.putValue(marker, marker));
+            unstoredMarkers.clear();
         }
         staleGroupIds.forEach(groupId ->
                 groups.removeMembers(groupId, "their positions may be in a topic that an earlier release recreated"));
@@ -192,20 +198,19 @@ public final class SuccessorOffsets {
     }
 
     /**
-     * Returns false at the memory limit, which counts and logs the refusal, and while a recovery can undo the successor's
+     * Has no effect at the memory limit, which counts and logs the refusal, and while a recovery can undo the successor's
      * creation (R16). The marker then still answers OffsetFetch.
      */
-    private boolean tryReplaceMarker(DeletionMarker marker) {
+    private void tryReplaceMarker(DeletionMarker marker) {
         TopicCatalog topics = coordinatorPartition.getTopics();
         TopicMetadata successor = findSuccessor(marker);
         if (successor != null && topics.getFeatureVersion() >= FeatureVersion.V4 && topics.mayUndoCreation(successor)) {
-            return false;
+            return;
         }
         try {
             replaceMarker(marker.groupId(), marker.topicName());
-            return true;
         } catch (ApiException _) {
-            return false;
+            // The next review or commit repeats it.
         }
     }
 
@@ -228,17 +233,16 @@ public final class SuccessorOffsets {
         }
         Set<String> markedGroupIds = new TreeSet<>();
         deletionIndex.putValue(DELETION_INDEX_KEY, deletedNames.lastDeletionIndex());
+        Predicate<String> isDeleted = topicName -> deletedNames.getDeletionIndex(topicName) > markedIndex;
         Stream.of(
-                        listMarkers().stream(),
+                        markedNames.selectElements(isDeleted, this::streamMarkers, DeletionMarker::topicName).stream(),
                         groups.getGroupIds().stream()
                                 .flatMap(groupId -> getSubscribedNames(groupId).stream()
+                                        .filter(isDeleted)
                                         .map(topicName -> new DeletionMarker(groupId, topicName))),
-                        coordinatorPartition
-                                .getOffsets()
-                                .streamTopics()
+                        coordinatorPartition.getOffsets().selectTopicsByName(isDeleted).stream()
                                 .map(topic -> new DeletionMarker(topic.getGroupId(), topic.getTopicName())))
                 .flatMap(Function.identity())
-                .filter(marker -> deletedNames.getDeletionIndex(marker.topicName()) > markedIndex)
                 .distinct()
                 .forEach(marker -> {
                     prepareUndeletion(marker);
@@ -300,10 +304,8 @@ public final class SuccessorOffsets {
         return markedNamesByGroupId.getOrDefault(groupId, Set.of()).contains(topicName);
     }
 
-    private List<DeletionMarker> listMarkers() {
-        return markedNamesByGroupId.keySet().stream()
-                .flatMap(groupId -> listMarkers(groupId).stream())
-                .toList();
+    private Stream<DeletionMarker> streamMarkers() {
+        return markedNamesByGroupId.keySet().stream().flatMap(groupId -> listMarkers(groupId).stream());
     }
 
     private List<DeletionMarker> listMarkers(String groupId) {
@@ -313,12 +315,20 @@ public final class SuccessorOffsets {
     }
 
     private void addMarker(String groupId, String topicName) {
-        markedNamesByGroupId.computeIfAbsent(groupId, _ -> new TreeSet<>()).add(topicName);
+        if (markedNamesByGroupId.computeIfAbsent(groupId, _ -> new TreeSet<>()).add(topicName)) {
+            markedNames.addKey(topicName);
+            DeletionMarker marker = new DeletionMarker(groupId, topicName);
+            if (markers.findValue(marker) == null) {
+                unstoredMarkers.add(marker);
+            }
+        }
     }
 
     private void removeMarker(DeletionMarker marker) {
         Set<String> topicNames = Objects.requireNonNull(markedNamesByGroupId.get(marker.groupId()));
         topicNames.remove(marker.topicName());
+        markedNames.removeKey(marker.topicName());
+        unstoredMarkers.remove(marker);
         if (topicNames.isEmpty()) {
             markedNamesByGroupId.remove(marker.groupId());
         }

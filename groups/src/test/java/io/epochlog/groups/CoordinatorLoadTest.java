@@ -1,0 +1,85 @@
+package io.epochlog.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.groups.common.TopicCatalog;
+import io.epochlog.groups.offsets.CommittedOffset;
+import io.epochlog.groups.offsets.OffsetChange;
+import io.epochlog.groups.offsets.OffsetStore;
+import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
+import io.epochlog.runtime.FeatureVersion;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The work of the group thread for a change of the metadata. */
+class CoordinatorLoadTest {
+    private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
+
+    @Test
+    void imagesThatWaitForTheGroupThreadAreCoalesced() {
+        OffsetClient client = new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 1));
+        fixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        assertThat(client.commitOffset(5, 0)).isEqualTo(Errors.NONE);
+        long initialCount = fixture.getCount("group_topic_reviews_total");
+
+        fixture.node.pause();
+        for (int index = 0; index < 100; index++) {
+            fixture.createTopic("unread", 1);
+            fixture.hideTopic("unread", 10L * index);
+        }
+        fixture.hideTopic("events", 10);
+        fixture.simulation.runForMs(200);
+        fixture.node.resume();
+
+        assertThat(client.commitOffset(6, 0)).isNotEqualTo(Errors.NONE);
+        assertThat(fixture.getCount("group_topic_reviews_total")).isEqualTo(initialCount + 1);
+    }
+
+    @Test
+    void catalogIsRebuiltOnlyIfTopicsChange() {
+        UUID topicId = TopicCatalog.toUuid(fixture.createTopic("events", 1));
+        TopicCatalog first = new TopicCatalog(fixture.getImage());
+        PartitionState state = CoordinatorFixture.createPartition(new BrokerIncarnation(2, 1));
+
+        fixture.applyRecords(List.of(new MetadataRecord.PutPartition(new PartitionId(topicId, 0), state)));
+        TopicCatalog second = first.createNext(fixture.getImage());
+        assertThat(second.topicIds()).isSameAs(first.topicIds());
+        assertThat(second.findPreferredLeader(TopicCatalog.toKafkaUuid(topicId), 0)
+                        .brokerId())
+                .isEqualTo(2);
+
+        fixture.applyRecords(List.of(new MetadataRecord.PutPartition(new PartitionId(topicId, 1), state)));
+        TopicCatalog third = second.createNext(fixture.getImage());
+        assertThat(third.getPartitionCount("events")).isEqualTo(2);
+
+        fixture.hideTopic("events", 10);
+        assertThat(third.createNext(fixture.getImage()).topicNames()).isEmpty();
+    }
+
+    /** The group thread makes this call for each deletion, in order with the commits. */
+    @Test
+    void deletionOfUnreadTopicDoesNotVisitEveryGroup() {
+        Uuid consumedTopicId = fixture.createTopic("events", 1);
+        Uuid deletedTopicId = fixture.createTopic("unread", 1);
+        OffsetStore store = new OffsetStore();
+        for (int index = 0; index < 1_000; index++) {
+            store.applyChange(new OffsetChange(
+                    "group-" + index, "events", consumedTopicId, List.of(new CommittedOffset(0, 1, -1, "")), false));
+        }
+        AtomicInteger visitCount = new AtomicInteger();
+
+        store.removeTopics(topicId -> {
+            visitCount.incrementAndGet();
+            return topicId.equals(deletedTopicId);
+        });
+
+        assertThat(visitCount).hasValueLessThan(100);
+    }
+}
