@@ -57,7 +57,7 @@ public final class GroupCoordinator implements GroupService {
                 runtime,
                 settings,
                 controller,
-                new MarkerSender(runtime.loop(), controller, channel),
+                new MarkerSender(runtime, controller, channel),
                 replicas.getRetentionChannel());
         replicas.getRetentionChannel()
                 .setReleaseHandler((request, callback) -> router.submitRequest(

@@ -48,6 +48,9 @@ record TransactionPeerApi(ControllerChannel controller, CoordinatorPartitionRout
                         coordinator.markRollbackOnly(id, request.producer());
                         return TransactionReply.ENDED;
                     }
+                    if (request.adding()) {
+                        coordinator.checkMarkersNotOverdue(id, request.producer());
+                    }
                     Transaction transaction = request.adding()
                             ? coordinator.addPartitions(id, request.producer(), List.of(request.partitionId()))
                             : coordinator.verifyPartition(id, request.producer(), request.partitionId());

@@ -10,9 +10,9 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionReply.Status;
 import io.epochlog.replication.transaction.TransactionRequest;
+import io.epochlog.runtime.StepQueue;
 import io.epochlog.runtime.Timer;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -60,7 +60,9 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     void stopTasks() {
         closed = true;
         coordinator.cancelTimeouts();
-        Objects.requireNonNull(reviewTimer).cancel();
+        if (reviewTimer != null) {
+            reviewTimer.cancel();
+        }
     }
 
     public TransactionCoordinator getCoordinator() {
@@ -128,17 +130,34 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
 
     /** Asks about the transactions that have lasted a whole interval, since a forced election can have removed their markers. */
     private void reviewPendingOffsets() {
-        reviewTimer = scheduleTask(REVIEW_INTERVAL_MS, this::reviewPendingOffsets);
         List<PendingOffsets.Owner> owners = pendingOffsets.listOwners();
-        owners.stream()
-                .filter(reviewedOwners::contains)
-                .forEach(owner -> thread.postToStateThread(() -> thread.getMarkerSender()
-                        .channel()
-                        .sendRequest(
-                                new TransactionRequest.Resolve(
-                                        owner.producer(), partitionId, TransactionRequest.Reason.REVIEW),
-                                reply -> thread.postTask(() -> runIfOpen(() -> applyResolution(owner, reply))))));
+        Set<PendingOffsets.Owner> previousOwners = reviewedOwners;
         reviewedOwners = Set.copyOf(owners);
+        thread.getReviewSteps()
+                .submitSteps(
+                        owners.stream()
+                                .filter(previousOwners::contains)
+                                .<StepQueue.Step>map(owner -> onFinished -> reviewOwner(owner, onFinished))
+                                .iterator(),
+                        () -> runIfOpen(
+                                () -> reviewTimer = scheduleTask(REVIEW_INTERVAL_MS, this::reviewPendingOffsets)));
+    }
+
+    private void reviewOwner(PendingOffsets.Owner owner, Runnable onFinished) {
+        if (closed || !pendingOffsets.hasOffsets(owner)) {
+            onFinished.run();
+            return;
+        }
+        TransactionRequest request =
+                new TransactionRequest.Resolve(owner.producer(), partitionId, TransactionRequest.Reason.REVIEW);
+        thread.postToStateThread(() -> thread.getMarkerSender()
+                .getChannel()
+                .sendRequest(
+                        request,
+                        reply -> thread.postTask(() -> {
+                            runIfOpen(() -> applyResolution(owner, reply));
+                            onFinished.run();
+                        })));
     }
 
     private void applyResolution(PendingOffsets.Owner owner, TransactionReply reply) {

@@ -1,61 +1,208 @@
 package io.epochlog.groups.transaction;
 
-import io.epochlog.groups.common.Responses;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.runtime.EventLoop;
-import java.util.concurrent.atomic.AtomicBoolean;
+import io.epochlog.runtime.StepQueue;
+import io.epochlog.runtime.node.NodeRuntime;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
-/** Repeats a transaction's decision to each of its partitions until that has applied it. Confined to the state thread. */
-public record MarkerSender(EventLoop loop, ControllerChannel controller, TransactionChannel channel) {
+/**
+ * Repeats a transaction's decision to each of its partitions until that has applied it. Confined to the state thread.
+ *
+ * <p>Each destination broker has a window, in which its partitions alternate. A partition gets its markers in the order of the
+ * decisions, so the earliest transactions complete first, and a failover repeats only the remaining ones.
+ */
+public final class MarkerSender {
+    private static final int BROKER_WINDOW_SIZE = 1_024;
+
+    /** A partition whose commits stall must leave most of its broker's window to the others. */
+    private static final int PARTITION_WINDOW_SIZE = BROKER_WINDOW_SIZE / 4;
+
+    /** The markers that all failing partitions together repeat after each delay. Each partition repeats at least one. */
+    private static final int MAX_RETRY_COUNT = 1_024;
+
+    /** Each success doubles the retries in flight, so a partition that has recovered soon gets all its markers. */
+    private static final int RETRY_COUNT_AFTER_SUCCESS = 2;
+
+    private static final int PARTITIONS_PER_STEP = 256;
     private static final long MIN_RETRY_DELAY_MS = 10;
     private static final long MAX_RETRY_DELAY_MS = 200;
 
-    public void sendMarkers(Transaction transaction, BooleanSupplier canceled, Runnable onComplete) {
-        Responses.<PartitionId, PartitionId>gatherResponses(
-                transaction.partitionIds(),
-                (partitionId, onEnded) -> sendMarker(
-                        new TransactionRequest.End(
-                                transaction.producer(),
-                                partitionId,
-                                transaction.number(),
-                                transaction.outcome() == Transaction.Outcome.COMMITTED),
-                        MIN_RETRY_DELAY_MS,
-                        canceled,
-                        () -> onEnded.accept(partitionId)),
-                _ -> onComplete.run());
+    private final EventLoop loop;
+    private final ControllerChannel controller;
+    private final TransactionChannel channel;
+    private final StepQueue distributionSteps;
+    private final Map<Integer, StepQueue> stepsByBrokerId = new HashMap<>();
+    private final Map<PartitionId, PartitionMarkers> markersByPartitionId = new HashMap<>();
+    private int failingPartitionCount;
+    private long pendingMarkerCount;
+
+    public MarkerSender(NodeRuntime runtime, ControllerChannel controller, TransactionChannel channel) {
+        this.controller = controller;
+        this.channel = channel;
+        loop = runtime.loop();
+        distributionSteps = new StepQueue(loop, StepQueue.NO_WINDOW);
+        runtime.metrics()
+                .registerGauge(
+                        "transaction_pending_markers",
+                        "Markers of decided transactions that their partitions have not yet committed.",
+                        () -> pendingMarkerCount);
     }
 
-    private void sendMarker(
-            TransactionRequest.End request, long retryDelayMs, BooleanSupplier canceled, Runnable onEnded) {
-        if (canceled.getAsBoolean()) {
-            return;
-        }
-        if (isDeletionStable(request.partitionId())) {
-            onEnded.run();
-            return;
-        }
-        channel.sendRequest(request, reply -> {
-            if (reply.status() == TransactionReply.Status.ENDED) {
-                onEnded.run();
-            } else {
-                loop.scheduleMs(
-                        retryDelayMs,
-                        () -> sendMarker(request, Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS), canceled, onEnded));
+    public TransactionChannel getChannel() {
+        return channel;
+    }
+
+    /** {@code transaction} has at least one partition. {@code onComplete} does not run once {@code canceled} is true. */
+    public void sendMarkers(Transaction transaction, BooleanSupplier canceled, Runnable onComplete) {
+        pendingMarkerCount += transaction.partitionIds().size();
+        submitDistribution(
+                new Decision(transaction, canceled, onComplete),
+                transaction.partitionIds().iterator());
+    }
+
+    private void submitDistribution(Decision decision, Iterator<PartitionId> partitionIds) {
+        distributionSteps.submitStep(StepQueue.createStep(() -> {
+            for (int count = 0; count < PARTITIONS_PER_STEP && partitionIds.hasNext(); count++) {
+                markersByPartitionId
+                        .computeIfAbsent(partitionIds.next(), PartitionMarkers::new)
+                        .addDecision(decision);
             }
-        });
+            if (partitionIds.hasNext()) {
+                submitDistribution(decision, partitionIds);
+            }
+        }));
     }
 
     /** R16: a recovery can undo a deletion that is not yet stable, and the partition then needs its marker. */
     private boolean isDeletionStable(PartitionId partitionId) {
-        AtomicBoolean stable = new AtomicBoolean();
-        if (controller.getImage().isTopicDeleted(partitionId.topicId())) {
-            controller.awaitStableMetadata(() -> stable.set(true));
+        MetadataImage image = controller.getImage();
+        return image.getHistory().isStable() && image.isTopicDeleted(partitionId.topicId());
+    }
+
+    private final class Decision {
+        private final Transaction transaction;
+        private final BooleanSupplier canceled;
+        private final Runnable onComplete;
+        private int remainingCount;
+
+        Decision(Transaction transaction, BooleanSupplier canceled, Runnable onComplete) {
+            this.transaction = transaction;
+            this.canceled = canceled;
+            this.onComplete = onComplete;
+            remainingCount = transaction.partitionIds().size();
         }
-        return stable.get();
+
+        TransactionRequest createRequest(PartitionId partitionId) {
+            return new TransactionRequest.End(
+                    transaction.producer(),
+                    partitionId,
+                    transaction.number(),
+                    transaction.outcome() == Transaction.Outcome.COMMITTED);
+        }
+
+        void finishPartition() {
+            pendingMarkerCount--;
+            if (--remainingCount == 0 && !canceled.getAsBoolean()) {
+                onComplete.run();
+            }
+        }
+    }
+
+    /** The decisions that one partition lacks. A refusal can concern one of them only, so a new one never waits for a retry. */
+    private final class PartitionMarkers implements StepQueue.Step {
+        private final PartitionId partitionId;
+        private final Queue<Decision> readyDecisions = new ArrayDeque<>(1);
+        private final Queue<Decision> refusedDecisions = new ArrayDeque<>(1);
+        private long retryDelayMs = MIN_RETRY_DELAY_MS;
+        private int unansweredCount;
+        private boolean stepSubmitted;
+        private boolean retryScheduled;
+
+        PartitionMarkers(PartitionId partitionId) {
+            this.partitionId = partitionId;
+        }
+
+        void addDecision(Decision decision) {
+            readyDecisions.add(decision);
+            scheduleWork();
+        }
+
+        @Override
+        public void startStep(Runnable onFinished) {
+            stepSubmitted = false;
+            Decision decision = readyDecisions.remove();
+            if (decision.canceled.getAsBoolean() || isDeletionStable(partitionId)) {
+                finishDecision(decision);
+                onFinished.run();
+            } else {
+                unansweredCount++;
+                channel.sendRequest(decision.createRequest(partitionId), reply -> {
+                    handleReply(decision, reply);
+                    onFinished.run();
+                });
+            }
+            scheduleWork();
+        }
+
+        private void handleReply(Decision decision, TransactionReply reply) {
+            unansweredCount--;
+            if (reply.status() == TransactionReply.Status.ENDED) {
+                finishDecision(decision);
+            } else {
+                refusedDecisions.add(decision);
+            }
+            scheduleWork();
+        }
+
+        private void finishDecision(Decision decision) {
+            retryDelayMs = MIN_RETRY_DELAY_MS;
+            retryDecisions(RETRY_COUNT_AFTER_SUCCESS);
+            decision.finishPartition();
+        }
+
+        private void retryDecisions(int maxCount) {
+            for (int count = 0; count < maxCount && !refusedDecisions.isEmpty(); count++) {
+                readyDecisions.add(refusedDecisions.remove());
+            }
+        }
+
+        private void scheduleWork() {
+            if (!stepSubmitted && !readyDecisions.isEmpty() && unansweredCount < PARTITION_WINDOW_SIZE) {
+                stepSubmitted = true;
+                stepsByBrokerId
+                        .computeIfAbsent(
+                                CallChannel.findLiveLeader(controller.getImage(), partitionId),
+                                _ -> new StepQueue(loop, BROKER_WINDOW_SIZE))
+                        .submitStep(this);
+            }
+            if (!retryScheduled && !refusedDecisions.isEmpty()) {
+                retryScheduled = true;
+                failingPartitionCount++;
+                loop.scheduleMs(retryDelayMs, this::endRetryDelay);
+            }
+            if (!retryScheduled && readyDecisions.isEmpty() && unansweredCount == 0) {
+                markersByPartitionId.remove(partitionId);
+            }
+        }
+
+        private void endRetryDelay() {
+            retryDecisions(Math.max(1, MAX_RETRY_COUNT / failingPartitionCount));
+            retryScheduled = false;
+            failingPartitionCount--;
+            retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+            scheduleWork();
+        }
     }
 }

@@ -2,7 +2,7 @@ package io.epochlog.groups.transaction;
 
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.replication.transaction.ProducerIdentity;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -77,16 +77,32 @@ public record Transaction(
         List<PartitionId> newIds = addedIds.stream()
                 .distinct()
                 .filter(id -> !containsPartition(id))
+                .sorted()
                 .toList();
-        List<PartitionId> allIds = new ArrayList<>(partitionIds);
-        allIds.addAll(newIds);
-        Collections.sort(allIds);
+        if (newIds.isEmpty()) {
+            return this;
+        }
         return new Transaction(
                 number,
                 producer,
                 outcome,
                 startTimeMs,
-                List.copyOf(allIds),
+                mergePartitions(newIds),
                 forcedEpochSum + forcedEpochs.applyAsLong(newIds));
+    }
+
+    /** Protocol version 2 adds one partition at a time, so this copies the others without comparing them. */
+    private List<PartitionId> mergePartitions(List<PartitionId> sortedNewIds) {
+        PartitionId[] oldIds = partitionIds.toArray(PartitionId[]::new);
+        PartitionId[] allIds = new PartitionId[oldIds.length + sortedNewIds.size()];
+        int startIndex = 0;
+        for (int newIndex = 0; newIndex < sortedNewIds.size(); newIndex++) {
+            int endIndex = -Arrays.binarySearch(oldIds, sortedNewIds.get(newIndex)) - 1;
+            System.arraycopy(oldIds, startIndex, allIds, startIndex + newIndex, endIndex - startIndex);
+            allIds[endIndex + newIndex] = sortedNewIds.get(newIndex);
+            startIndex = endIndex;
+        }
+        System.arraycopy(oldIds, startIndex, allIds, startIndex + sortedNewIds.size(), oldIds.length - startIndex);
+        return Collections.unmodifiableList(Arrays.asList(allIds));
     }
 }

@@ -45,6 +45,8 @@ public final class TransactionCoordinator {
     private final Map<String, Timer> timeoutsById = new HashMap<>();
     private final Map<String, Set<Runnable>> waitersById = new HashMap<>();
 
+    private final Map<String, Long> markerStartMsById = new HashMap<>();
+
     /** The IDs whose commit without a transaction has had its one retriable error. */
     private final Set<String> idsWithEmptyCommit = new HashSet<>();
 
@@ -84,6 +86,18 @@ public final class TransactionCoordinator {
 
     public void cancelTimeouts() {
         timeoutsById.values().forEach(Timer::cancel);
+    }
+
+    /**
+     * Throws if the markers of the previous transaction have taken longer than a request waits for them. A partition is then
+     * probably unavailable, and a batch that waited would hold its request's memory in vain.
+     */
+    public void checkMarkersNotOverdue(String id, ProducerIdentity claimed) {
+        getCheckedRegistration(id, claimed);
+        Long startMs = markerStartMsById.get(id);
+        if (startMs != null && clock.getMonotonicMs() - startMs >= MAX_WAIT_MS) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+        }
     }
 
     /** Runs an operation on {@code id}. If it meets the previous transaction's markers, it waits, which spares the client a backoff. */
@@ -334,7 +348,9 @@ public final class TransactionCoordinator {
     }
 
     private void sendMarkers(String id, Transaction decided) {
+        markerStartMsById.put(id, clock.getMonotonicMs());
         host.sendMarkers(decided, () -> {
+            markerStartMsById.remove(id);
             ProducerRegistration known = Objects.requireNonNull(table.findValue(id));
             registrations.putRegistration(
                     known.withTransaction(decided.withPartitions(List.of()), clock.getWallClockMs()));

@@ -237,6 +237,7 @@ final class ProduceOperation implements ResponseFrame {
         private AppendResult.Status leaderStatus = AppendResult.Status.NOT_LEADER;
         private boolean sequenceReused;
         private boolean transactional;
+        private TransactionalBatch.@Nullable Request transactionalRequest;
 
         /** Only for a batch of transaction protocol 1. */
         private @Nullable OrderedRequest orderedRequest;
@@ -301,6 +302,8 @@ final class ProduceOperation implements ResponseFrame {
             openPartCount++;
             transactional = transactionalId != null && TransactionBatches.isTransactional(batch, batch.position());
             if (transactional) {
+                transactionalRequest = new TransactionalBatch.Request(
+                        connectionId, exchange.getCorrelationId(), exchange.getSizeBytes());
                 exchange.getSession().getMetadataRequestState().markCoordinatorClient();
                 orderedRequest =
                         epochPerTransaction || !LateRequestAnswer.mayRefuseBatch(exchange.getVersion(), profile)
@@ -372,7 +375,7 @@ final class ProduceOperation implements ResponseFrame {
                                         copyBatch(batch),
                                         Objects.requireNonNull(transactionalId),
                                         epochPerTransaction,
-                                        connectionId,
+                                        Objects.requireNonNull(transactionalRequest),
                                         this));
             } else {
                 servingLeader.appendInPlace(batch, connectionId, this);

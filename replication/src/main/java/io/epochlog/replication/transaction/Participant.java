@@ -5,6 +5,7 @@ import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.transaction.TransactionReply.Status;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.StepQueue;
 import io.epochlog.storage.api.LogTransactions;
 import io.epochlog.storage.transaction.TransactionRange;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class Participant {
     private final LogTransactions transactions;
     private final Metrics.Counter orphanCounter;
     private final ParticipantOrder order;
+    private final VerificationWaits waits;
     private final Map<Long, Admission> admissionsByProducerId = new HashMap<>();
     private final Map<Long, Verification> verificationsByProducerId = new HashMap<>();
 
@@ -49,11 +51,40 @@ final class Participant {
     private record Admission(int producerEpoch, long transactionNumber, long timeMs) {}
 
     /** The batches of one producer ID that wait for the coordinator. Other producers do not wait. */
-    private static final class Verification {
+    private final class Verification implements VerificationWaits.Waiter {
+        private final long startMs = loop.getMonotonicMs();
         private final List<TransactionalBatch> batches = new ArrayList<>();
 
         /** The highest producer epoch that has got a marker meanwhile. */
         private int endedEpoch = -1;
+
+        /** Whether the batch that caused the request has been answered without the reply. */
+        private boolean firstBatchRefused;
+
+        void addBatch(TransactionalBatch batch) {
+            batches.add(batch);
+            waits.addBatch(batch, this);
+        }
+
+        List<TransactionalBatch> removeBatches() {
+            List<TransactionalBatch> removed = List.copyOf(batches);
+            batches.clear();
+            removed.forEach(waits::removeBatch);
+            return removed;
+        }
+
+        @Override
+        public long getStartMs() {
+            return startMs;
+        }
+
+        @Override
+        public int refuseBatches() {
+            firstBatchRefused = true;
+            List<TransactionalBatch> removed = removeBatches();
+            removed.forEach(Participant.this::passToLeader);
+            return removed.size();
+        }
     }
 
     Participant(
@@ -61,8 +92,10 @@ final class Participant {
             TransactionChannel channel,
             PartitionLeader leader,
             ParticipantOrder order,
+            VerificationWaits waits,
             Metrics.Counter orphanCounter) {
         this.order = order;
+        this.waits = waits;
         this.loop = loop;
         this.channel = channel;
         this.leader = leader;
@@ -88,13 +121,13 @@ final class Participant {
         ProducerIdentity producer = batch.getProducer();
         Verification running = verificationsByProducerId.get(producer.producerId());
         if (running != null) {
-            running.batches.add(batch);
-        } else if (isAdmitted(producer)) {
+            running.addBatch(batch);
+        } else if (isAdmitted(producer) || !waits.tryBeginVerification()) {
             passToLeader(batch);
         } else {
             Verification verification = new Verification();
-            verification.batches.add(batch);
             verificationsByProducerId.put(producer.producerId(), verification);
+            verification.addBatch(batch);
             channel.sendRequest(
                     new TransactionRequest.Verify(
                             producer, leader.getPartitionId(), batch.transactionalId(), batch.addsPartition()),
@@ -124,48 +157,107 @@ final class Participant {
 
     /** Ends {@code open} as its coordinator has decided. The answer is also {@code ENDED} if it is still ongoing, or its outcome is unknown. */
     private void resolveTransaction(TransactionRange open, Consumer<TransactionReply> callback) {
-        ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
-        channel.sendRequest(
-                new TransactionRequest.Resolve(
-                        producer, leader.getPartitionId(), selectReason(open, TransactionRequest.Reason.REVIEW)),
-                reply -> {
-                    if (leader.hasEnded() || !open.equals(transactions.findOpenTransaction(open.producerId()))) {
-                        callback.accept(TransactionReply.RETRY);
-                        return;
-                    }
-                    if (reply.status() != Status.RETRY
-                            && UploadedOutcome.findFor(leader, open) != UploadedOutcome.NOT_UPLOADED) {
-                        // The answer can concern a later transaction with the same identity.
-                        appendMarker(producer, false, callback);
-                        return;
-                    }
-                    switch (reply.status()) {
-                        case ONGOING -> {
-                            admitProducer(producer, reply);
-                            callback.accept(TransactionReply.ENDED);
-                        }
-                        case COMMITTED, ABORTED -> appendMarker(producer, reply.status() == Status.COMMITTED, callback);
-                        case NO_TRANSACTION, UNKNOWN_OUTCOME -> handleUnknownOutcome(open, callback);
-                        default -> callback.accept(TransactionReply.RETRY);
-                    }
-                });
+        channel.sendRequest(createReviewRequest(open), reply -> applyResolution(open, reply, callback));
     }
 
-    /** Finds the transactions for which no marker will come, because a forced election removed it or the coordinator's record. */
-    void reviewTransactions() {
-        admissionsByProducerId
-                .values()
-                .removeIf(admission -> loop.getMonotonicMs() - admission.timeMs() >= RECHECK_INTERVAL_MS);
-        if (transactions.isComplete()) {
-            lastCompleteMs = loop.getMonotonicMs();
+    private TransactionRequest.Resolve createReviewRequest(TransactionRange open) {
+        return new TransactionRequest.Resolve(
+                new ProducerIdentity(open.producerId(), open.producerEpoch()),
+                leader.getPartitionId(),
+                selectReason(open, TransactionRequest.Reason.REVIEW));
+    }
+
+    private void applyResolution(TransactionRange open, TransactionReply reply, Consumer<TransactionReply> callback) {
+        ProducerIdentity producer = new ProducerIdentity(open.producerId(), open.producerEpoch());
+        if (leader.hasEnded() || !open.equals(transactions.findOpenTransaction(open.producerId()))) {
+            callback.accept(TransactionReply.RETRY);
+            return;
         }
-        if (leader.isEpochCommitted() && transactions.isComplete()) {
+        if (reply.status() != Status.RETRY && UploadedOutcome.findFor(leader, open) != UploadedOutcome.NOT_UPLOADED) {
+            // The answer can concern a later transaction with the same identity.
+            appendMarker(producer, false, callback);
+            return;
+        }
+        switch (reply.status()) {
+            case ONGOING -> {
+                admitProducer(producer, reply);
+                callback.accept(TransactionReply.ENDED);
+            }
+            case COMMITTED, ABORTED -> appendMarker(producer, reply.status() == Status.COMMITTED, callback);
+            case NO_TRANSACTION, UNKNOWN_OUTCOME -> handleUnknownOutcome(open, callback);
+            default -> callback.accept(TransactionReply.RETRY);
+        }
+    }
+
+    /** Removes the old admissions, except those of open transactions, whose markers would otherwise each need a {@code Resolve}. */
+    void expireState() {
+        if (leader.hasEnded()) {
+            return;
+        }
+        long nowMs = loop.getMonotonicMs();
+        boolean complete = transactions.isComplete();
+        admissionsByProducerId
+                .entrySet()
+                .removeIf(entry -> isRecheckDue(entry.getValue(), nowMs)
+                        && !(complete && transactions.findOpenTransaction(entry.getKey()) != null));
+        if (complete) {
+            lastCompleteMs = nowMs;
+        }
+    }
+
+    /**
+     * Returns a step for each open transaction without a recent admission. An empty step precedes them, so that a time slice can
+     * end after each listing.
+     *
+     * @param postponedProducers shared by all partitions of a pass; a producer is added when its transaction is ongoing or its
+     *     coordinator does not answer, so that a pass asks about few of that transaction's partitions
+     */
+    List<StepQueue.Step> listReviewSteps(Set<ProducerIdentity> postponedProducers) {
+        List<StepQueue.Step> steps = new ArrayList<>(List.of(StepQueue.createStep(() -> {})));
+        if (canReview()) {
             for (TransactionRange open : transactions.listOpenTransactions()) {
-                if (!admissionsByProducerId.containsKey(open.producerId())) {
-                    resolveTransaction(open, _ -> {});
+                if (isReviewDue(open, postponedProducers)) {
+                    steps.add(onFinished -> reviewTransaction(open, postponedProducers, onFinished));
                 }
             }
         }
+        return steps;
+    }
+
+    private void reviewTransaction(
+            TransactionRange open, Set<ProducerIdentity> postponedProducers, Runnable onFinished) {
+        // A request about a transaction that has ended since the listing could abort its producer's next one.
+        if (!canReview()
+                || !open.equals(transactions.findOpenTransaction(open.producerId()))
+                || !isReviewDue(open, postponedProducers)) {
+            onFinished.run();
+            return;
+        }
+        TransactionRequest.Resolve request = createReviewRequest(open);
+        channel.sendRequest(request, reply -> {
+            if (reply.status() == Status.ONGOING || reply.status() == Status.RETRY) {
+                postponedProducers.add(request.producer());
+            }
+            applyResolution(open, reply, _ -> onFinished.run());
+        });
+    }
+
+    private boolean canReview() {
+        return !leader.hasEnded() && leader.isEpochCommitted() && transactions.isComplete();
+    }
+
+    /** A transaction that may have lost records is never postponed, since its review aborts it. */
+    private boolean isReviewDue(TransactionRange open, Set<ProducerIdentity> postponedProducers) {
+        if (postponedProducers.contains(new ProducerIdentity(open.producerId(), open.producerEpoch()))
+                && !mayHaveLostRecords(open)) {
+            return false;
+        }
+        Admission admission = admissionsByProducerId.get(open.producerId());
+        return admission == null || isRecheckDue(admission, loop.getEventMs());
+    }
+
+    private static boolean isRecheckDue(Admission admission, long nowMs) {
+        return nowMs - admission.timeMs() >= RECHECK_INTERVAL_MS;
     }
 
     /**
@@ -206,6 +298,7 @@ final class Participant {
                 callback.accept(TransactionReply.RETRY);
                 return;
             }
+            admissionsByProducerId.remove(open.producerId());
             if (unknownOutcomeOffsets.add(open.firstOffset())) {
                 orphanCounter.increment();
             }
@@ -223,6 +316,7 @@ final class Participant {
 
     private void completeVerification(ProducerIdentity producer, Verification verification, TransactionReply reply) {
         verificationsByProducerId.remove(producer.producerId());
+        waits.endVerification();
         if (reply.status() == Status.ONGOING
                 && verification.endedEpoch < producer.epoch()
                 && !leader.hasEnded()
@@ -240,10 +334,12 @@ final class Participant {
             case UNKNOWN_PRODUCER -> AppendResult.Status.UNKNOWN_PRODUCER;
             default -> null;
         };
-        for (int index = 0; index < verification.batches.size(); index++) {
-            TransactionalBatch batch = verification.batches.get(index);
+        List<TransactionalBatch> batches = verification.removeBatches();
+        for (int index = 0; index < batches.size(); index++) {
+            TransactionalBatch batch = batches.get(index);
             // A batch that arrived after the question can belong to a transaction that began after the answer.
-            if (!batch.getProducer().equals(producer) || (index > 0 && reply.status() == Status.NO_TRANSACTION)) {
+            boolean followsQuestion = index > 0 || verification.firstBatchRefused;
+            if (!batch.getProducer().equals(producer) || (followsQuestion && reply.status() == Status.NO_TRANSACTION)) {
                 submitBatch(batch);
             } else if (refusal != null) {
                 batch.callback().handleResult(refusal, -1, false);
@@ -258,7 +354,7 @@ final class Participant {
         ProducerIdentity producer = batch.getProducer();
         leader.appendIfAdmitted(
                 batch.bytes(),
-                batch.connectionId(),
+                batch.request().connectionId(),
                 () -> isAdmitted(producer) && order.admitBatch(batch),
                 batch.callback());
     }

@@ -9,6 +9,7 @@ import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Metrics;
+import io.epochlog.runtime.StepQueue;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.runtime.order.RequestSender;
 import io.epochlog.storage.api.LogTransactions;
@@ -23,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The partition side of transactions on one shard: a {@link Participant} for each leadership that needs one. State thread only. */
 public final class Participants {
-    private static final long REVIEW_INTERVAL_MS = 2_000;
-
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderFinder;
     private final TransactionChannel channel;
     private final MetadataRefresher refresher;
     private final Metrics.Counter orphanCounter;
+    private final VerificationWaits waits;
+    private final StepQueue markerSteps;
     private final ParticipantOrder.Stamps stamps = ParticipantOrder.Stamps.createEmpty();
     private final Map<PartitionLeader, Long> takeoverNanosByLeader = new WeakHashMap<>();
     private final Map<PartitionId, Participant> participants = new LinkedHashMap<>();
@@ -44,15 +45,14 @@ public final class Participants {
         this.leaderFinder = leaderFinder;
         loop = runtime.loop();
         refresher = new MetadataRefresher(controller);
-        channel = new TransactionChannel(runtime, controller, shardCalls, this::handleRequest);
+        channel = new TransactionChannel(runtime, controller, shardCalls, this::submitRequest);
         orphanCounter = runtime.metrics()
                 .createCounter(
                         "transaction_orphans_total",
                         "Open transactions whose coordinator did not know their outcome, so that an operator must end them.");
-        loop.repeatEveryMs(REVIEW_INTERVAL_MS, () -> {
-            participants.values().removeIf(Participant::hasEnded);
-            participants.values().forEach(Participant::reviewTransactions);
-        });
+        waits = new VerificationWaits(loop, runtime.metrics());
+        markerSteps = new StepQueue(loop, StepQueue.NO_WINDOW);
+        new TransactionReview(loop, participants.values()).start();
     }
 
     public TransactionChannel getChannel() {
@@ -174,6 +174,11 @@ public final class Participants {
         return controller.getImage().getFeatureVersion() >= FeatureVersion.V4;
     }
 
+    /** Each coordinator has a window, but all of them together can fill more than a time slice. */
+    private void submitRequest(TransactionRequest request, Consumer<TransactionReply> callback) {
+        markerSteps.submitStep(StepQueue.createStep(() -> handleRequest(request, callback)));
+    }
+
     private void handleRequest(TransactionRequest request, Consumer<TransactionReply> callback) {
         PartitionLeader leader = leaderFinder.apply(request.partitionId());
         if (isEnabled() && leader != null && leader.isServing() && request instanceof TransactionRequest.End end) {
@@ -186,7 +191,7 @@ public final class Participants {
     private Participant getOrCreateParticipant(PartitionLeader leader) {
         Participant participant = participants.get(leader.getPartitionId());
         if (participant == null || participant.hasEnded()) {
-            participant = new Participant(loop, channel, leader, createOrder(leader), orphanCounter);
+            participant = new Participant(loop, channel, leader, createOrder(leader), waits, orphanCounter);
             participants.put(leader.getPartitionId(), participant);
         }
         return participant;

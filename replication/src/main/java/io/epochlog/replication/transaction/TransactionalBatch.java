@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param addsPartition whether the request's version implies AddPartitionsToTxn (KIP-890)
  */
 public record TransactionalBatch(
-        ByteBuffer bytes, String transactionalId, boolean addsPartition, long connectionId, AppendCallback callback) {
+        ByteBuffer bytes, String transactionalId, boolean addsPartition, Request request, AppendCallback callback) {
     /** KIP-890: from this version of Produce on, a batch adds its partition to the transaction. */
     public static final short FIRST_VERSION_ADDING_PARTITIONS = 12;
+
+    /** Identifies the Produce request of a batch, all of whose {@code sizeBytes} count as in progress until the batch has a result. */
+    public record Request(long connectionId, int correlationId, int sizeBytes) {}
 
     /** Returns null unless the unvalidated {@code batch} has a transactional header. */
     public static @Nullable ProducerIdentity findProducer(ByteBuffer batch) {

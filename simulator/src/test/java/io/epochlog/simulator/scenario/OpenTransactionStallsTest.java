@@ -6,83 +6,17 @@ import static io.epochlog.simulator.scenario.Scenario.C;
 import static io.epochlog.simulator.scenario.Scenario.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.metadata.control.ControllerRequest;
-import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in which transactions overload a broker or block a producer. */
+/** Open bugs in which transactions block a producer. */
 final class OpenTransactionStallsTest {
-    private static final int LARGE_VALUE_BYTES = 900_000;
-
-    /** Each review repeats the request for every inherited transaction, so the backlog of a slow coordinator grows without a limit. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void newLeaderDoesNotRepeatUnansweredResolveRequest() {
-        List<TransactionRequest> unansweredRequests = runSetUp(() -> {
-            TransactionScenario producer = TransactionScenario.startProducer(2);
-            producer.writeValue(0, "open");
-            List<TransactionRequest> requests = new ArrayList<>();
-            producer.scenario
-                    .getBroker(B)
-                    .node()
-                    .getReplicas(0)
-                    .getTransactionParticipants()
-                    .getChannel()
-                    .setCoordinatorHandler((request, _) -> requests.add(request));
-            producer.moveLeaders(B);
-            producer.scenario.waitUntil(() -> !requests.isEmpty());
-            producer.scenario.runForMs(4_500);
-            return requests;
-        });
-
-        assertThat(unansweredRequests).hasSize(1);
-    }
-
-    /** Batches that wait for the markers of their producers' previous transactions hold the shard's memory for large requests. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void unavailablePartitionDoesNotDelayLargeRequestOfOtherProducer() {
-        long admissionDelayMs = runSetUp(() -> {
-            TransactionScenario producer = createProducerScenario();
-            ClusterScenario scenario = producer.scenario;
-            scenario.callController(
-                    A,
-                    new ControllerRequest.CreateTopic(
-                            new UUID(3, 3), "healthy", -1, -1, List.of(List.of(A, B, C)), Map.of(), false));
-            for (TransactionRequests requests : commitWithoutMarkers(producer, 20)) {
-                sendLargeBatch(
-                        scenario,
-                        new TransactionRequests(
-                                requests.transactionalId(),
-                                requests.groupId(),
-                                "healthy",
-                                requests.producerId(),
-                                requests.epoch()));
-            }
-            scenario.runForMs(100);
-
-            long startMs = scenario.simulation.getNowMs();
-            AtomicBoolean admitted = new AtomicBoolean();
-            scenario.connectClient(A).announceLargeRequest(LARGE_VALUE_BYTES, false, () -> admitted.set(true));
-            scenario.waitUntil(admitted::get);
-            return scenario.simulation.getNowMs() - startMs;
-        });
-
-        assertThat(admissionDelayMs).isLessThan(500);
-    }
-
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void topicDeletionUnblocksTransactionalId() {
@@ -124,7 +58,7 @@ final class OpenTransactionStallsTest {
     }
 
     /** The topic refuses writes without broker B, and its deletion hides it. */
-    private static TransactionScenario createProducerScenario() {
+    static TransactionScenario createProducerScenario() {
         return new TransactionScenario(
                 2,
                 NodeSettings.FIXED_LEADERS,
@@ -133,7 +67,7 @@ final class OpenTransactionStallsTest {
     }
 
     /** Returns producers whose commits are acknowledged, while the partition refuses their markers. */
-    private static List<TransactionRequests> commitWithoutMarkers(TransactionScenario producer, int producerCount) {
+    static List<TransactionRequests> commitWithoutMarkers(TransactionScenario producer, int producerCount) {
         List<TransactionRequests> producers = new ArrayList<>();
         for (int index = 0; index < producerCount; index++) {
             producer.requests = TransactionRequests.createUninitialized(
@@ -150,17 +84,5 @@ final class OpenTransactionStallsTest {
             return producer.requests;
         });
         return producers;
-    }
-
-    private static void sendLargeBatch(ClusterScenario scenario, TransactionRequests requests) {
-        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
-                Compression.NONE,
-                requests.producerId(),
-                requests.epoch(),
-                0,
-                new SimpleRecord(0, new byte[LARGE_VALUE_BYTES]));
-        KafkaTestClient client = scenario.connectClient(A);
-        client.announceLargeRequest(
-                batch.sizeInBytes(), false, () -> client.sendRequest(requests.createProduce(0, batch), 12));
     }
 }
