@@ -97,6 +97,26 @@ class RequestLimitTest {
     }
 
     @Test
+    void pausesOnlyLargeHoldersBeforeUnansweredRequestsReachLimit() {
+        TestClient small = cluster.connectClient(1);
+        small.sendRequest(new JoinGroupRequestData());
+        List<TestClient> holders =
+                IntStream.range(0, 10).mapToObj(_ -> cluster.connectClient(1)).toList();
+        for (TestClient holder : holders) {
+            holder.sendRequest(new JoinGroupRequestData());
+            holder.sendRequest(createFetch(40_000));
+            cluster.simulation.runForMs(5);
+        }
+        small.sendRequest(new JoinGroupRequestData());
+        cluster.simulation.runForMs(5);
+
+        assertThat(holders).noneMatch(holder -> holder.closed);
+        assertThat(holders.getFirst().readingPaused).isFalse();
+        assertThat(holders.getLast().readingPaused).isTrue();
+        assertThat(small.readingPaused).isFalse();
+    }
+
+    @Test
     void closesLargestHoldersWhenUnansweredRequestsExceedLimit() {
         TestClient small = cluster.connectClient(1);
         small.sendRequest(new JoinGroupRequestData());

@@ -201,6 +201,7 @@ final class ProduceOperation implements ResponseFrame {
             exchange.setReusableFrame(null);
         }
         exchange.getSession().addProduceBytes(-exchange.getSizeBytes());
+        exchange.releaseRequestBytes(batchCount);
         if (responseExpected) {
             if (!failed) {
                 exchange.allowDelay();

@@ -33,6 +33,7 @@ public final class Exchange implements Runnable, Prefetchable {
     private @Nullable String clientId;
     private int sizeBytes;
     private int frameBytes;
+    private int releasedBytes;
     private StartMode startMode = StartMode.PIPELINED;
     private @Nullable Consumer<Exchange> handler;
     private @Nullable Runnable wakeUpTask;
@@ -81,6 +82,7 @@ public final class Exchange implements Runnable, Prefetchable {
         correlationId = header.getCorrelationId();
         sizeBytes = header.getRequestBytes();
         frameBytes = sizeBytes;
+        releasedBytes = 0;
         completed = false;
         delayable = false;
         closesConnection = false;
@@ -194,6 +196,16 @@ public final class Exchange implements Runnable, Prefetchable {
 
     public int getSizeBytes() {
         return sizeBytes;
+    }
+
+    int getHeldBytes() {
+        return sizeBytes - releasedBytes;
+    }
+
+    /** Call at most once, before the completion, if only the results of {@code entryCount} entries stay in memory. */
+    public void releaseRequestBytes(int entryCount) {
+        releasedBytes = Math.max(0, sizeBytes - (1 + entryCount) * HEAP_BYTES);
+        session.releaseHeldBytes(releasedBytes);
     }
 
     /** Returns the request's size on the wire. {@link #getSizeBytes} also counts the heap of its decoded entries. */

@@ -7,7 +7,7 @@ import io.epochlog.runtime.Metrics;
  * The bytes that clients' requests hold now. Each kind has its own share, so that one kind of client cannot stall
  * another: consumers that do not read leave the producers their memory. Each shard has its own, confined to its thread.
  *
- * @param requests unanswered requests; over the limit, the connection that holds the most is closed
+ * @param requests unanswered requests; near the limit their connections are paused, and over it the largest holder is closed
  * @param appends Produce requests in progress; over the limit, producers are paused
  * @param largeRequests large requests, from their length prefix to their commit; further ones wait in the kernel
  * @param diskReads disk reads, until their records are encoded; further ones wait

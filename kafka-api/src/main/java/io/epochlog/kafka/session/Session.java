@@ -66,6 +66,10 @@ public final class Session extends ClientState {
 
     private boolean floodPaused;
     private long unansweredBytes;
+
+    /** The part of {@code unansweredBytes} that is still in memory. */
+    private long heldBytes;
+
     private long unsentBytes;
     private long unsentSharedBytes;
     private long previousResponseBytes;
@@ -174,7 +178,7 @@ public final class Session extends ClientState {
             throttle.recordHeldRequest();
         }
         suspendLargeRequest();
-        addUnansweredBytes(frame.remaining());
+        addUnansweredBytes(frame.remaining(), frame.remaining());
         getPlacement().holdRequest(frame);
         registry.enforceMemoryLimit();
     }
@@ -257,8 +261,12 @@ public final class Session extends ClientState {
         return throttle == null ? requestedBytes : throttle.limitFetchBytes(requestedBytes);
     }
 
-    long getUnansweredBytes() {
-        return unansweredBytes;
+    long getHeldBytes() {
+        return heldBytes;
+    }
+
+    void releaseHeldBytes(int sizeBytes) {
+        addUnansweredBytes(0, closed ? 0 : -sizeBytes);
     }
 
     public DiskReadQueue getDiskReads() {
@@ -460,6 +468,7 @@ public final class Session extends ClientState {
                                 ? context.settings().maxConnectionRequests()
                                 : MAX_UNAUTHENTICATED_REQUESTS)
                 || unansweredBytes >= context.settings().maxConnectionBytes()
+                || registry.exceedsMemoryShare(heldBytes)
                 || (producer && registry.areProducersPaused())
                 || floodPaused
                 || placementPaused
@@ -506,7 +515,7 @@ public final class Session extends ClientState {
     }
 
     private void appendExchange(Exchange exchange) {
-        addUnansweredBytes(exchange.getSizeBytes());
+        addUnansweredBytes(exchange.getSizeBytes(), exchange.getSizeBytes());
         chargeLoad(exchange, FloodThrottle.computeCostBytes(exchange));
         if (!exchange.isFetch() && startedCount > 0) {
             // After a failover, a consumer's Metadata or OffsetForLeaderEpoch must not wait out its own long poll.
@@ -595,7 +604,7 @@ public final class Session extends ClientState {
             }
             unansweredCount--;
             startedCount--;
-            addUnansweredBytes(-exchange.getSizeBytes());
+            addUnansweredBytes(-exchange.getSizeBytes(), -exchange.getHeldBytes());
             recordAnswer(exchange);
             urgentResponseCount -= exchange.isDelayable() ? 0 : 1;
             ResponseFrame response = exchange.takeResponse();
@@ -615,9 +624,10 @@ public final class Session extends ClientState {
         return sentBytes;
     }
 
-    private void addUnansweredBytes(long deltaBytes) {
+    private void addUnansweredBytes(long deltaBytes, long heldDeltaBytes) {
         unansweredBytes += deltaBytes;
-        context.budget().requests().addBytes(deltaBytes);
+        heldBytes += heldDeltaBytes;
+        context.budget().requests().addBytes(heldDeltaBytes);
     }
 
     private void setUnsentBytes(long sizeBytes) {
@@ -642,7 +652,7 @@ public final class Session extends ClientState {
 
     void releaseState() {
         closed = true;
-        addUnansweredBytes(-unansweredBytes);
+        addUnansweredBytes(-unansweredBytes, -heldBytes);
         setUnsentBytes(0);
         registry.removeSession(this);
         // A handler that still has a request must not keep the later ones in memory.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionRegistry {
     private static final long AVAILABILITY_CHECK_INTERVAL_MS = 100;
     private static final int MAX_IDLE_EXCHANGES = 4096;
+    private static final int MEMORY_RESERVE_DIVISOR = 4;
 
     private final LocalReplicas replicas;
     private final StarvationCheck starvationCheck;
@@ -181,16 +182,29 @@ public final class SessionRegistry {
         }
     }
 
-    /** Requests can wait for minutes behind a long poll or a JoinGroup. Over the limit, the largest holder is closed. */
+    /**
+     * Returns whether a connection that holds {@code heldBytes} must wait for a response before it is read again. From three
+     * quarters of the limit on, the connections share half of the last quarter. One that holds nothing is always read,
+     * because the others' requests can be waiting for its JoinGroup.
+     */
+    boolean exceedsMemoryShare(long heldBytes) {
+        long reserveBytes = requests.getLimitBytes() / MEMORY_RESERVE_DIVISOR;
+        return requests.getFreeBytes() < reserveBytes && heldBytes * sessions.size() > reserveBytes / 2;
+    }
+
+    /**
+     * Requests can wait for minutes behind a long poll or a JoinGroup. If they exceed the limit although their connections
+     * are no longer read, the largest holder is closed.
+     */
     void enforceMemoryLimit() {
         while (requests.getFreeBytes() < 0) {
-            Session largest = Collections.max(sessions, Comparator.comparingLong(Session::getUnansweredBytes));
+            Session largest = Collections.max(sessions, Comparator.comparingLong(Session::getHeldBytes));
             refusals.recordRefusal(
                     RefusalLog.Kind.MEMORY,
                     () -> "closing the connection from %s, which holds %d bytes: unanswered requests exceed %d bytes"
                             .formatted(
                                     largest.getClientAddress().getHostAddress(),
-                                    largest.getUnansweredBytes(),
+                                    largest.getHeldBytes(),
                                     requests.getLimitBytes()));
             largest.closeConnection();
         }

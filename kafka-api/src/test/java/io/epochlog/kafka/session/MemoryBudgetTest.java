@@ -14,8 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class MemoryBudgetTest {
     private static final int MIB = 1 << 20;
@@ -76,18 +74,23 @@ class MemoryBudgetTest {
         assertThat(admittedClients).containsExactly(silent, joining, last);
     }
 
-    /** On a slow link all admitted requests are still arriving, and the transport closes connections above 192 MiB. */
+    /** A broker whose response queue is long has committed these requests, and holds only their results. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void admitsNoMoreIncompleteRequestsThanTheTransportHolds() {
-        for (int count = 0; count < 80; count++) {
-            announceRequest();
+    void committedProduceRequestsThatAwaitTheirResponsesCloseNoConnection() {
+        List<Runnable> deferredTasks = new ArrayList<>();
+        List<TestClient> producers =
+                Stream.generate(() -> cluster.connectClient(1)).limit(200).toList();
+        producers.getFirst().transportBehind = deferredTasks::add;
+        for (int index = 0; index < producers.size(); index++) {
+            producers.get(index).sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(index, 1, 900_000)));
+            cluster.simulation.runForMs(20);
         }
-        cluster.simulation.runForMs(10_000);
+        assertThat(producers).noneMatch(client -> client.closed || client.readingPaused);
+        assertThat(producers).allMatch(client -> client.getResponseCount() == 0);
 
-        assertThat(admittedClients.size() * 10 <= 192)
-                .as("admittedCount=%d fits", admittedClients.size())
-                .isTrue();
+        producers.getFirst().transportBehind = _ -> false;
+        deferredTasks.forEach(Runnable::run);
+        cluster.simulation.runUntil(() -> producers.stream().allMatch(client -> client.getResponseCount() == 1), 1_000);
     }
 
     @Test

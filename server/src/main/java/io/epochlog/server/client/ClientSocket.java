@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The network side of a client connection, confined to its {@link ClientLoop}. A request is dispatched as soon as it is
  * read. It is queued instead while the session is paused, the state thread is behind, or the loop or the connection has
- * used its budget; connections then dispatch in low-priority tasks, in rotation. Reading stops while the queue is long.
+ * used its budget; connections then dispatch in low-priority tasks, in rotation. Reading stops while the queue is long,
+ * or as the {@link InputBudget} requires.
  *
  * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes without its backlog, and 0 once
  * closed. Between calls, a backlog exists only while {@code unsentBytes} is positive.
@@ -35,6 +36,9 @@ final class ClientSocket implements SocketIo.Listener {
 
     private static final long MAX_OUTPUT_STALL_MS = 3_000;
 
+    /** Longer than the round trip to any live client. */
+    private static final long MAX_RESERVED_SILENCE_MS = 1_000;
+
     /** The heap that a queued request takes beyond its content. */
     private static final int REQUEST_OVERHEAD_BYTES = 96;
 
@@ -51,6 +55,7 @@ final class ClientSocket implements SocketIo.Listener {
 
     private final ClientLoop owner;
     private final IoLoop loop;
+    private final InputBudget budget;
     private final Channel channel;
     private final SocketIo io;
     private final SessionLink link;
@@ -65,6 +70,18 @@ final class ClientSocket implements SocketIo.Listener {
     /** Whether the incomplete request has lost its admission. */
     private boolean stalled;
 
+    /** That of the incomplete request. It is released while the session is paused. */
+    private InputBudget.@Nullable Reservation reservation;
+
+    /** Whether the incomplete request has lost its reservation, and no byte has arrived since. */
+    private boolean silent;
+
+    /** When a byte last arrived, or reading resumed. */
+    private long readMs;
+
+    /** For how long the incomplete request had been read when reading stopped. */
+    private long previousTransferMs;
+
     private @Nullable ResponseBacklog backlog;
     private boolean writingBacklog;
     private long reportedSharedBytes;
@@ -73,6 +90,7 @@ final class ClientSocket implements SocketIo.Listener {
     private long unsentBytes;
     private int encryptedBytes;
     private long accountedBytes;
+    private long accountedInputBytes;
 
     /** When the client last completed a request, began one, or became able to send. */
     private long inputProgressMs;
@@ -107,6 +125,7 @@ final class ClientSocket implements SocketIo.Listener {
         this.channel = channel;
         this.link = link;
         loop = owner.getLoop();
+        budget = owner.getInputBudget();
         framer = new RequestFramer(owner.getLimits().maxRequestBytes());
         io = owner.createSocketIo(channel, this);
     }
@@ -116,6 +135,7 @@ final class ClientSocket implements SocketIo.Listener {
         this.owner = owner;
         this.link = link;
         loop = owner.getLoop();
+        budget = owner.getInputBudget();
         channel = previous.channel;
         framer = previous.framer;
         io = previous.io.attachSocket(owner, this);
@@ -154,7 +174,11 @@ final class ClientSocket implements SocketIo.Listener {
 
     @Override
     public int getReadLimitBytes() {
-        return framer.getReadLimitBytes();
+        if (!budget.isRestricted()) {
+            return framer.getReadLimitBytes();
+        }
+        return budget.computeReadAheadBytes()
+                + (reservation != null && reservation.isGranted() ? framer.getMissingBytes() : 0);
     }
 
     /** A network thread leaves the session's cache lines to the state thread. */
@@ -171,8 +195,9 @@ final class ClientSocket implements SocketIo.Listener {
             updateAuthentication();
         }
         long nowNanos = loop.beginEvent();
-        loop.getReadStatistics()
-                .recordRead(input.remaining(), TimeUnit.NANOSECONDS.toMillis(nowNanos) - inputProgressMs);
+        readMs = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        silent = false;
+        loop.getReadStatistics().recordRead(input.remaining(), readMs - inputProgressMs);
         boolean progressed = !framer.hasIncompleteRequest();
         boolean announced = framer.getAnnouncedBytes() > 0;
 
@@ -193,7 +218,8 @@ final class ClientSocket implements SocketIo.Listener {
             progressed = true;
         }
         if (progressed) {
-            inputProgressMs = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+            inputProgressMs = readMs;
+            previousTransferMs = 0;
         }
         updateFlowControl();
         owner.enforceBufferLimit();
@@ -247,6 +273,16 @@ final class ClientSocket implements SocketIo.Listener {
         paused = sessionPaused;
         if (!paused) {
             updateFlowControl();
+        } else if (reservation != null) {
+            reservation.releaseBytes();
+        }
+    }
+
+    /** A client that has stopped sending keeps only the bytes that it has sent, until the transfer timeout. */
+    void releaseReservationIfSilent(long nowMs) {
+        if (reservation != null && reading && nowMs - readMs > MAX_RESERVED_SILENCE_MS) {
+            discardReservation();
+            silent = true;
         }
     }
 
@@ -366,6 +402,9 @@ final class ClientSocket implements SocketIo.Listener {
     private void leaveLoop() {
         owner.addBufferedBytes(-accountedBytes);
         accountedBytes = 0;
+        budget.addInputBytes(-accountedInputBytes);
+        accountedInputBytes = 0;
+        discardReservation();
         owner.removeSocket(this);
     }
 
@@ -433,6 +472,7 @@ final class ClientSocket implements SocketIo.Listener {
 
     private void acceptRequest(ByteBuffer request, boolean withinBudget) {
         awaitingFirstRequest = false;
+        discardReservation();
         if (stallTimer != null) {
             stallTimer.cancel();
             stallTimer = null;
@@ -502,9 +542,6 @@ final class ClientSocket implements SocketIo.Listener {
         });
         boolean resumed = stalled;
         stalled = false;
-        if (resumed) {
-            owner.recordResumedRequest();
-        }
         owner.runOnStateLoop(() -> link.getSession().admitLargeRequest(sizeBytes, resumed, onAdmitted));
     }
 
@@ -516,11 +553,38 @@ final class ClientSocket implements SocketIo.Listener {
             }
             if (framer.getReceivedBytes() != previousReceivedBytes) {
                 scheduleStallCheck(framer.getReceivedBytes());
-            } else if (owner.canSuspendRequests()) {
+            } else {
                 stalled = true;
                 owner.runOnStateLoop(() -> link.getSession().suspendLargeRequest());
             }
         });
+    }
+
+    /** Returns whether the budget lets the incomplete request grow. Requests its reservation once it could be dispatched. */
+    private boolean tryReserveRequest() {
+        boolean dispatchable = queuedBytes == 0 && !paused;
+        if (reservation == null) {
+            if (silent || !budget.isRestricted() || framer.getAnnouncedBytes() <= budget.computeReadAheadBytes()) {
+                return true;
+            }
+            if (!dispatchable) {
+                return false;
+            }
+            reservation = budget.reserveBytes(framer.getAnnouncedBytes(), () -> {
+                loop.requestImmediatePoll();
+                updateFlowControl();
+            });
+        } else if (dispatchable) {
+            reservation.requestBytes();
+        }
+        return reservation.isGranted();
+    }
+
+    private void discardReservation() {
+        if (reservation != null) {
+            reservation.releaseBytes();
+            reservation = null;
+        }
     }
 
     /** Changing whether a socket is read costs a system call, so a pause takes effect only once the queue is long. */
@@ -528,12 +592,18 @@ final class ClientSocket implements SocketIo.Listener {
         if (closed || moving) {
             return;
         }
-        long heldBytes = queuedBytes + unsentBytes + encryptedBytes + framer.getAllocatedBytes();
+        long inputBytes = queuedBytes + framer.getAllocatedBytes();
+        if (inputBytes != accountedInputBytes) {
+            budget.addInputBytes(inputBytes - accountedInputBytes);
+            accountedInputBytes = inputBytes;
+        }
+        long heldBytes = inputBytes + unsentBytes + encryptedBytes;
         if (heldBytes != accountedBytes) {
             owner.addBufferedBytes(heldBytes - accountedBytes);
             accountedBytes = heldBytes;
         }
-        if (admission == Admission.NEEDED && queuedBytes == 0 && canDispatch()) {
+        boolean reserved = framer.getMissingBytes() == 0 || tryReserveRequest();
+        if (reserved && admission == Admission.NEEDED && queuedBytes == 0 && canDispatch()) {
             requestAdmission();
         }
         if (queuedBytes > 0 && !dispatchScheduled && canDispatch()) {
@@ -542,10 +612,25 @@ final class ClientSocket implements SocketIo.Listener {
         }
         if (disconnected && queuedBytes == 0) {
             closeNow();
-        } else if (!disconnected && reading != (queuedBytes < MAX_QUEUED_BYTES && admission == Admission.GRANTED)) {
-            reading = !reading;
-            inputProgressMs = loop.getMonotonicMs();
-            io.setReading(reading);
+        } else if (!disconnected) {
+            boolean queueShort = queuedBytes == 0 || (queuedBytes < MAX_QUEUED_BYTES && !budget.isRestricted());
+            setReading(reserved && queueShort && admission == Admission.GRANTED);
         }
+    }
+
+    /** The transfer timeout stops while the socket is not read. It does not restart, or a slow request would never expire. */
+    private void setReading(boolean newReading) {
+        if (reading == newReading) {
+            return;
+        }
+        reading = newReading;
+        readMs = loop.getMonotonicMs();
+        if (reading) {
+            inputProgressMs = readMs - previousTransferMs;
+        } else {
+            previousTransferMs = framer.hasIncompleteRequest() ? readMs - inputProgressMs : 0;
+            inputProgressMs = readMs;
+        }
+        io.setReading(reading);
     }
 }
