@@ -181,6 +181,18 @@ public final class Exchange implements Runnable, Prefetchable {
         return exchange;
     }
 
+    /** Returns whether this request and the connection's later ones are those that a group's member sends periodically. */
+    boolean areAllHeartbeatsOrCommits() {
+        Exchange exchange = this;
+        while (exchange != null
+                && (exchange.hasApiKey(ApiKeys.HEARTBEAT)
+                        || exchange.hasApiKey(ApiKeys.CONSUMER_GROUP_HEARTBEAT)
+                        || exchange.hasApiKey(ApiKeys.OFFSET_COMMIT))) {
+            exchange = exchange.next;
+        }
+        return exchange == null;
+    }
+
     /** Only an operator is told. An unregistered broker knows no users, so with authentication the reason is only in the logs. */
     @Nullable
     String findUnavailabilityReason() {

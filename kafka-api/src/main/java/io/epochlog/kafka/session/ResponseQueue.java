@@ -21,6 +21,9 @@ final class ResponseQueue {
     /** This many small responses cost about as much as 1 MiB, so the bypass takes at most half of the time. */
     private static final int WRITES_PER_BYPASS = 64;
 
+    /** While group members' connections are the minority of the queue, this many other writes precede each of theirs. */
+    private static final int WRITES_PER_MEMBER_WRITE = 3;
+
     private final EventLoop loop;
     private final ArrayDeque<Session> sessions = new ArrayDeque<>();
 
@@ -30,10 +33,17 @@ final class ResponseQueue {
     /** Open-loop producers. Their responses delay no record, so they yield to all others, and absorb a shortage of CPU time. */
     private final ArrayDeque<Session> lowPrioritySessions = new ArrayDeque<>();
 
+    /**
+     * Connections with only heartbeats and commits due. In one queue, the 10,000 members of a group would take most turns. Here
+     * they get a quarter of them, or half while they are the majority, which keeps their waits below their timeouts.
+     */
+    private final ArrayDeque<Session> memberSessions = new ArrayDeque<>();
+
     private final BatchingDelay delay;
     private final Runnable sendTask = this::sendResponses;
     private boolean taskPending;
     private long writesSinceBypass;
+    private long writesSinceMemberWrite;
 
     @SuppressWarnings("unused")
     private int prefetchedSum;
@@ -44,13 +54,18 @@ final class ResponseQueue {
     }
 
     int getLength() {
-        return sessions.size() + bypassSessions.size() + lowPrioritySessions.size();
+        return sessions.size() + bypassSessions.size() + memberSessions.size() + lowPrioritySessions.size();
     }
 
     void addSession(Session session, long previousResponseBytes) {
         boolean bypassing = previousResponseBytes >= LARGE_RESPONSE_BYTES
                 && (bypassSessions.size() + 1) * WRITES_PER_BYPASS < sessions.size();
         (bypassing ? bypassSessions : sessions).addLast(session);
+        scheduleTask();
+    }
+
+    void addMemberSession(Session session) {
+        memberSessions.addLast(session);
         scheduleTask();
     }
 
@@ -78,11 +93,13 @@ final class ResponseQueue {
                 count++) {
             boolean bypassDue =
                     !bypassSessions.isEmpty() && (writesSinceBypass >= WRITES_PER_BYPASS || sessions.isEmpty());
-            ArrayDeque<Session> queue = bypassDue ? bypassSessions : sessions;
+            boolean memberDue = !bypassDue && isMemberDue();
+            ArrayDeque<Session> queue = bypassDue ? bypassSessions : memberDue ? memberSessions : sessions;
             if (queue.getFirst().deferIfTransportIsBehind(sendTask)) {
                 return;
             }
             writesSinceBypass = bypassDue ? 0 : writesSinceBypass + 1;
+            writesSinceMemberWrite = memberDue ? 0 : writesSinceMemberWrite + 1;
             Session session = queue.removeFirst();
             try {
                 sentBytes += session.sendDueResponses();
@@ -94,6 +111,13 @@ final class ResponseQueue {
         if (taskPending) {
             loop.executeAtLowPriority(sendTask);
         }
+    }
+
+    private boolean isMemberDue() {
+        return !memberSessions.isEmpty()
+                && (sessions.isEmpty()
+                        || writesSinceMemberWrite
+                                >= (memberSessions.size() > sessions.size() ? 1 : WRITES_PER_MEMBER_WRITE));
     }
 
     /** Moves the low-priority connections that are overdue, or that this task has capacity for, to the end of the queue. */

@@ -415,8 +415,13 @@ public final class Session extends ClientState {
     }
 
     void enqueueResponses() {
-        if (!queued && !closed) {
-            queued = true;
+        if (queued || closed) {
+            return;
+        }
+        queued = true;
+        if (oldestExchange != null && oldestExchange.areAllHeartbeatsOrCommits()) {
+            registry.getResponseQueue().addMemberSession(this);
+        } else {
             registry.getResponseQueue().addSession(this, previousResponseBytes);
         }
     }

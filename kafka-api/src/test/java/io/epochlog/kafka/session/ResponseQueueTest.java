@@ -11,8 +11,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,16 @@ class ResponseQueueTest {
         assertThat(IntStream.range(0, 150)
                         .filter(index -> servedConsumers.get(index).equals("hot")))
                 .containsExactly(0, 62, 127);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 10, 20", "30, 100, 10", "1, 100, 10"})
+    void membersTakeAQuarterOfTheTurnsOrHalfWhileTheyAreTheMajority(
+            int memberCount, int consumerCount, int expectedTurnCount) {
+        IntStream.range(0, memberCount).forEach(_ -> startMember());
+        IntStream.range(0, consumerCount).forEach(_ -> startConsumer("consumer", SMALL_PARTITION));
+        resumeTransport(40);
+        assertThat(servedConsumers).hasSize(40).filteredOn("member"::equals).hasSize(expectedTurnCount);
     }
 
     @Test
@@ -154,8 +168,32 @@ class ResponseQueueTest {
         return consumer;
     }
 
+    /** The member sends its next heartbeat as soon as it has a response. */
+    private void startMember() {
+        TestClient member = cluster.connectClient(1);
+        Runnable heartbeatTask = () -> member.sendRequest(
+                new HeartbeatRequestData().setGroupId("billing").setMemberId("member"));
+        member.transportBehind = retryTask -> transportBehind && retryTasks.add(retryTask);
+        member.responseListener = () -> {
+            servedConsumers.add("member");
+            transportBehind = true;
+            heartbeatTask.run();
+        };
+        heartbeatTask.run();
+        cluster.simulation.runForMs(5);
+        answerHeartbeats();
+    }
+
+    private void answerHeartbeats() {
+        List<Consumer<ApiMessage>> callbacks = List.copyOf(cluster.groupCallbacks);
+        cluster.groupCallbacks.clear();
+        callbacks.forEach(callback ->
+                cluster.getBroker(1).runtime().loop().execute(() -> callback.accept(new HeartbeatResponseData())));
+    }
+
     private void resumeTransport(int repeatCount) {
         for (int index = 0; index < repeatCount; index++) {
+            answerHeartbeats();
             transportBehind = false;
             cluster.getBroker(1).runtime().loop().execute(retryTasks.remove());
             cluster.simulation.runForMs(50);
