@@ -231,6 +231,10 @@ public final class PartitionView {
         return new BrokerIncarnation(values.getInt(index), values.getLong(index + 1), values.getLong(index + 2) != 0);
     }
 
+    public OffsetGaps getGaps() {
+        return values.getInt(gapsIndex) == 0 ? OffsetGaps.NONE : new OffsetGaps(listGaps());
+    }
+
     private List<OffsetGap> listGaps() {
         OffsetGap[] gaps = new OffsetGap[values.getInt(gapsIndex)];
         for (int index = 0; index < gaps.length; index++) {

@@ -6,6 +6,7 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
@@ -25,13 +26,16 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** The names, IDs and partition counts of the topics in one metadata image, as Kafka's state machine reads them. Immutable. */
+/** The names, IDs and partition counts of the topics in one metadata image, as Kafka's state machine reads them. Confined to the group thread. */
 public final class TopicCatalog implements CoordinatorMetadataImage {
     private final MetadataImage image;
     private final Map<String, TopicMetadata> topicsByName;
     private final Map<Uuid, TopicMetadata> topicsById;
     private final Map<String, UUID> lastHiddenIdsByName;
     private final int hiddenTopicCount;
+
+    /** For the lookups of every commit and of every scraped offset, which need no whole {@link PartitionState}. */
+    private final PartitionView view = new PartitionView();
 
     private record TopicEntry(String name, Uuid id, int partitionCount) implements TopicMetadata {
         /** The built-in assignors ignore racks. Kafka sorts the result in place. */
@@ -151,8 +155,7 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
 
     /** Returns -1 if the partition is unknown. */
     public int getLeaderEpoch(Uuid topicId, int partitionIndex) {
-        PartitionState state = image.findPartition(new PartitionId(resolveId(topicId), partitionIndex));
-        return state == null ? -1 : state.epoch();
+        return view.wrapPartition(image.findTopic(resolveId(topicId)), partitionIndex) ? view.getEpoch() : -1;
     }
 
     /** Like {@link #getLastForcedEpoch}, but a restore gap counts too. */
@@ -313,9 +316,7 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
     }
 
     public OffsetGaps getGaps(String topicName, int partitionIndex) {
-        Topic topic = image.findTopic(topicName);
-        PartitionState state = topic == null ? null : image.findPartition(new PartitionId(topic.id(), partitionIndex));
-        return state == null ? OffsetGaps.NONE : state.getGaps();
+        return view.wrapPartition(image.findTopic(topicName), partitionIndex) ? view.getGaps() : OffsetGaps.NONE;
     }
 
     public static Uuid toKafkaUuid(UUID topicId) {

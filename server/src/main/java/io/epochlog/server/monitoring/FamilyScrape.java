@@ -2,8 +2,11 @@ package io.epochlog.server.monitoring;
 
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -12,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,12 +24,38 @@ import java.util.zip.CRC32C;
 final class FamilyScrape {
     static final int MAX_LABEL_LENGTH = 255;
 
-    private record Sample(long value, List<String> labelValues) {}
+    private static final int CHUNK_LENGTH = 16 * 1024;
 
-    private final List<CompletableFuture<List<Sample>>> results = new ArrayList<>();
+    private final List<CompletableFuture<Samples>> results = new ArrayList<>();
     private final GaugeFamily family;
     private final long maxSampleCount;
-    private final AtomicLong droppedSampleCount = new AtomicLong();
+
+    /** Has no object for each sample, since a collection during the scrape would copy them all while the broker is paused. */
+    private final class Samples implements GaugeFamily.Sink {
+        private final LongArrayList values = new LongArrayList();
+        private final List<String> labelValues = new ArrayList<>();
+        private long droppedCount;
+
+        @Override
+        public void addSample(long value, String... sampleLabelValues) {
+            if (!trySkipSamples(1)) {
+                values.add(value);
+                Collections.addAll(labelValues, sampleLabelValues);
+            }
+        }
+
+        @Override
+        public boolean trySkipSamples(long skippedCount) {
+            boolean full = values.size() >= maxSampleCount;
+            droppedCount += full ? skippedCount : 0;
+            return full;
+        }
+
+        List<String> getLabelValues(int sampleIndex) {
+            int labelCount = family.labelNames().size();
+            return labelValues.subList(sampleIndex * labelCount, (sampleIndex + 1) * labelCount);
+        }
+    }
 
     /** Starts to collect the family of each shard. Samples after the first {@code maxSampleCount} are dropped. */
     FamilyScrape(List<GaugeFamily> families, long maxSampleCount, long timeoutMs) {
@@ -36,94 +64,85 @@ final class FamilyScrape {
         families.forEach(shardFamily -> results.add(collectSamples(shardFamily, timeoutMs)));
     }
 
-    private CompletableFuture<List<Sample>> collectSamples(GaugeFamily shardFamily, long timeoutMs) {
-        CompletableFuture<List<Sample>> result = new CompletableFuture<>();
-        var _ = result.completeOnTimeout(List.of(), timeoutMs, TimeUnit.MILLISECONDS);
+    private CompletableFuture<Samples> collectSamples(GaugeFamily shardFamily, long timeoutMs) {
+        CompletableFuture<Samples> result = new CompletableFuture<>();
+        var _ = result.completeOnTimeout(new Samples(), timeoutMs, TimeUnit.MILLISECONDS);
         shardFamily.owner().execute(() -> {
-            List<Sample> samples = new ArrayList<>();
-            long[] sampleCount = {0};
-            shardFamily.collector().accept(new GaugeFamily.Sink() {
-                @Override
-                public void addSample(long value, String... labelValues) {
-                    if (++sampleCount[0] <= maxSampleCount) {
-                        samples.add(new Sample(value, List.of(labelValues)));
-                    }
-                }
-
-                @Override
-                public boolean trySkipSamples(long skippedCount) {
-                    boolean full = sampleCount[0] >= maxSampleCount;
-                    sampleCount[0] += full ? skippedCount : 0;
-                    return full;
-                }
-            });
-            droppedSampleCount.addAndGet(sampleCount[0] - samples.size());
+            Samples samples = new Samples();
+            shardFamily.collector().accept(samples);
             result.complete(samples);
         });
         return result;
     }
 
-    private List<Sample> mergeShards() {
+    private Samples mergeShards() {
         if (results.size() == 1) {
             return results.getFirst().join();
         }
+        Samples merged = new Samples();
         Map<List<String>, Long> values = new LinkedHashMap<>();
-        results.forEach(result -> result.join()
-                .forEach(sample -> values.merge(
-                        sample.labelValues(),
-                        sample.value(),
-                        (first, second) -> Metrics.mergeGaugeValues(family.name(), first, second))));
-        droppedSampleCount.addAndGet(Math.max(0, values.size() - maxSampleCount));
-        return values.entrySet().stream()
-                .limit(maxSampleCount)
-                .map(entry -> new Sample(entry.getValue(), entry.getKey()))
-                .toList();
+        for (CompletableFuture<Samples> result : results) {
+            Samples samples = result.join();
+            merged.droppedCount += samples.droppedCount;
+            for (int index = 0; index < samples.values.size(); index++) {
+                values.merge(
+                        samples.getLabelValues(index),
+                        samples.values.getLong(index),
+                        (first, second) -> Metrics.mergeGaugeValues(family.name(), first, second));
+            }
+        }
+        values.forEach((labelValues, value) -> merged.addSample(value, labelValues.toArray(String[]::new)));
+        return merged;
     }
 
     /**
-     * Appends the series in the Prometheus text format, or nothing if the owner thread missed the timeout. The client
+     * Writes the series in the Prometheus text format, or nothing if the owner thread missed the timeout. The client
      * library validates and sorts each series, which for thousands of offsets delays the clients of a one-core broker.
+     * Returns the number of dropped samples.
      */
-    void appendSeries(StringBuilder text, String metricName) {
-        List<Sample> samples = mergeShards();
-        if (samples.isEmpty()) {
-            return;
+    long writeSeries(ByteBuf output, String metricName) {
+        Samples samples = mergeShards();
+        StringBuilder text = new StringBuilder();
+        if (!samples.values.isEmpty()) {
+            text.append("# HELP ").append(metricName).append(' ').append(family.help());
+            text.append("\n# TYPE ").append(metricName).append(" gauge\n");
         }
-        text.append("# HELP ").append(metricName).append(' ').append(family.help());
-        text.append("\n# TYPE ").append(metricName).append(" gauge\n");
         int[] labelOrder = family.labelNames().stream()
                 .sorted()
                 .mapToInt(family.labelNames()::indexOf)
                 .toArray();
-        Set<String> writtenLabels = HashSet.newHashSet(samples.size());
-        for (Sample sample : samples) {
-            String labels = formatLabels(sample, labelOrder);
-            // The format forbids a repeated series.
-            if (writtenLabels.add(labels)) {
-                text.append(metricName)
-                        .append(labels)
-                        .append(' ')
-                        .append(sample.value())
-                        .append(".0\n");
+        Set<String> shortenedSeries = new HashSet<>();
+        for (int index = 0; index < samples.values.size(); index++) {
+            int startIndex = text.length();
+            boolean shortened = appendLabels(text.append(metricName), samples.getLabelValues(index), labelOrder);
+            // The format forbids a repeated series, and checksums can collide.
+            if (shortened && !shortenedSeries.add(text.substring(startIndex))) {
+                text.setLength(startIndex);
+            } else {
+                text.append(' ').append(samples.values.getLong(index)).append(".0\n");
+            }
+            if (text.length() >= CHUNK_LENGTH || index == samples.values.size() - 1) {
+                output.writeBytes(text.toString().getBytes(StandardCharsets.UTF_8));
+                text.setLength(0);
             }
         }
+        return samples.droppedCount;
     }
 
-    long getDroppedSampleCount() {
-        return droppedSampleCount.get();
-    }
-
-    private String formatLabels(Sample sample, int[] labelOrder) {
-        StringBuilder labels = new StringBuilder(128);
+    /** Returns whether a label has the length of a shortened one. */
+    private boolean appendLabels(StringBuilder text, List<String> labelValues, int[] labelOrder) {
+        boolean shortened = false;
+        char separator = '{';
         for (int index : labelOrder) {
-            String value = shortenLabel(sample.labelValues().get(index));
-            labels.append(labels.isEmpty() ? '{' : ',')
-                    .append(family.labelNames().get(index))
-                    .append("=\"");
-            labels.append(value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n"))
+            String value = shortenLabel(labelValues.get(index));
+            shortened |= value.length() >= MAX_LABEL_LENGTH - 1;
+            text.append(separator).append(family.labelNames().get(index)).append("=\"");
+            text.append(value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n"))
                     .append('"');
+            separator = ',';
         }
-        return labels.isEmpty() ? "" : labels.append('}').toString();
+        text.append(labelOrder.length == 0 ? "" : "}");
+        return shortened;
     }
 
     /** A group ID can have 32,767 bytes. The checksum keeps IDs with a common prefix apart. */

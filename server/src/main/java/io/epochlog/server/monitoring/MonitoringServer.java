@@ -3,6 +3,7 @@ package io.epochlog.server.monitoring;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.server.loop.IoLoop;
 import io.epochlog.server.loop.Transport;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -116,12 +117,12 @@ public final class MonitoringServer {
     }
 
     private static FullHttpResponse createTextResponse(int status, String line) {
-        return createResponse(status, PLAIN_TEXT, (line + "\n").getBytes(StandardCharsets.UTF_8));
+        return createResponse(status, PLAIN_TEXT, Unpooled.copiedBuffer(line + "\n", StandardCharsets.UTF_8));
     }
 
-    private static FullHttpResponse createResponse(int status, String contentType, byte[] body) {
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    private static FullHttpResponse createResponse(int status, String contentType, ByteBuf body) {
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
         response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
         return response;
     }

@@ -3,6 +3,9 @@ package io.epochlog.server.monitoring;
 import com.sun.management.ThreadMXBean;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -11,10 +14,8 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class PrometheusMetrics implements Metrics {
 
     private volatile long droppedSeriesCount;
     private boolean jvmMetricsRegistered;
+    private int previousOutputBytes;
 
     /** {@code maxSeriesCount} bounds each {@link GaugeFamily} that has a topic label. */
     public PrometheusMetrics(long maxSeriesCount) {
@@ -137,7 +139,7 @@ public final class PrometheusMetrics implements Metrics {
     }
 
     /** Returns the Prometheus text format. Gauges that are absent from {@code currentGaugeValues} are left out. */
-    synchronized byte[] formatMetrics(Map<String, Long> currentGaugeValues, Map<String, FamilyScrape> familyScrapes)
+    synchronized ByteBuf formatMetrics(Map<String, Long> currentGaugeValues, Map<String, FamilyScrape> familyScrapes)
             throws IOException {
         if (!jvmMetricsRegistered) {
             // Deferred to the first scrape, because loading the management classes would slow every start.
@@ -154,15 +156,13 @@ public final class PrometheusMetrics implements Metrics {
                     .register(registry);
         }
         gaugeValues = currentGaugeValues;
-        StringBuilder familyText = new StringBuilder();
-        familyScrapes.forEach((name, scrape) -> scrape.appendSeries(familyText, PREFIX + name));
-        droppedSeriesCount = familyScrapes.values().stream()
-                .mapToLong(FamilyScrape::getDroppedSampleCount)
+        ByteBuf output = Unpooled.buffer(previousOutputBytes + previousOutputBytes / 16);
+        droppedSeriesCount = familyScrapes.entrySet().stream()
+                .mapToLong(entry -> entry.getValue().writeSeries(output, PREFIX + entry.getKey()))
                 .sum();
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(output, registry.scrape());
-        output.writeBytes(familyText.toString().getBytes(StandardCharsets.UTF_8));
-        return output.toByteArray();
+        PrometheusTextFormatWriter.create().write(new ByteBufOutputStream(output), registry.scrape());
+        previousOutputBytes = output.readableBytes();
+        return output;
     }
 
     /** Shares counters and histograms with the other shards. */

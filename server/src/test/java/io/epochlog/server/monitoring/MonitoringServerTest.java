@@ -2,11 +2,14 @@ package io.epochlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.ThreadLoop;
+import io.netty.buffer.ByteBuf;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -16,7 +19,9 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -105,6 +110,25 @@ class MonitoringServerTest {
                 .filteredOn(line -> line.matches("epochlog_offset\\{topic=\"x{245}~[0-9a-f]{8}\"} [23].0"))
                 .hasSize(2);
         assertThat(body).doesNotContain("beyond-the-limit", "\nforged_metric");
+    }
+
+    @Test
+    void allocatesASmallMultipleOfItsOutput() throws Exception {
+        PrometheusMetrics unbounded = new PrometheusMetrics(Long.MAX_VALUE);
+        unbounded.registerGaugeFamily(new GaugeFamily(
+                "group_committed_offset",
+                "Test.",
+                List.of("group", "topic", "partition"),
+                Runnable::run,
+                sink -> IntStream.range(0, 40_000)
+                        .forEach(index -> sink.addSample(index, "billing", "events", Integer.toString(index)))));
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        unbounded.formatMetrics(Map.of(), unbounded.startFamilyScrapes(60_000));
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        ByteBuf output = unbounded.formatMetrics(Map.of(), unbounded.startFamilyScrapes(60_000));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(7L * output.readableBytes());
     }
 
     @Test
