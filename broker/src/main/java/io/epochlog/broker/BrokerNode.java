@@ -37,6 +37,7 @@ public final class BrokerNode {
     private final ShardHealth health;
     private final ControllerClient controller;
     private final BrokerShard firstShard;
+    private final ClientLoadMonitor clientLoad;
     private final Consumer<BrokerNode> onStarted;
     private @Nullable RestartProgress restartProgress;
 
@@ -53,6 +54,7 @@ public final class BrokerNode {
                 settings.controllerClient().heartbeatIntervalMs());
         controller = new ControllerClient(
                 runtime, settings.controllers(), settings.profile(), settings.controllerClient(), health);
+        clientLoad = new ClientLoadMonitor(loop, controller, shards);
         firstShard = new BrokerShard(runtime, settings, controller, store, sharedReplication, null);
         runtime.metrics()
                 .registerGauge(
@@ -96,6 +98,14 @@ public final class BrokerNode {
     /** Accepts a Kafka client on shard 0, from where it can move. Any thread may call this. */
     public ClientSession openSession(ClientConnection connection) {
         return firstShard.getKafkaApi().openSession(connection);
+    }
+
+    /**
+     * Closes an idle client connection for a new one, and returns whether shard 0 had one. Otherwise the caller refuses the new one,
+     * and another shard closes one for the client's next attempt.
+     */
+    public boolean evictIdleConnection() {
+        return clientLoad.evictIdleConnection();
     }
 
     /** Hands over leaderships and leaves ISRs, then runs {@code onReady} to end the process. */
@@ -208,6 +218,7 @@ public final class BrokerNode {
     }
 
     private void startTimers() {
+        clientLoad.startReports(settings.controllerClient().heartbeatIntervalMs());
         if (shards.getShards().size() > 1) {
             health.observeShards(shards);
             loop.repeatEveryMs(

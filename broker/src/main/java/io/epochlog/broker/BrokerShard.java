@@ -15,6 +15,9 @@ import io.epochlog.storage.api.RepairPeers;
 import io.epochlog.tiering.SharedTiering;
 import io.epochlog.tiering.TieredStorage;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One store with its replicas and client sessions. Confined to its own state thread, except where noted. */
@@ -27,6 +30,7 @@ final class BrokerShard {
             long appendStallMs,
             boolean saturated,
             long fetchDelayMs,
+            long responseWaitMs,
             long monotonicMs) {}
 
     private final NodeRuntime runtime;
@@ -35,6 +39,7 @@ final class BrokerShard {
     private final ReplicaManager replicas;
     private final KafkaApi kafkaApi;
     private final SharedTiering tiering;
+    private final @Nullable GroupCoordinator groups;
 
     private final HiddenDataReporter hiddenData;
     private volatile Status status;
@@ -60,10 +65,11 @@ final class BrokerShard {
                 firstShard == null ? new SharedTiering(settings.tiering(), settings.objectStore()) : firstShard.tiering;
         replicas.setRemoteStorage(new TieredStorage(runtime, tiering, controller, store, store.getRepairSource()));
         if (firstShard == null) {
-            GroupCoordinator groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
+            groups = new GroupCoordinator(runtime, settings.groups(), controller, replicas);
             kafkaApi = new KafkaApi(
                     runtime, settings.kafkaApi(), controller, replicas, store, groups, groups.getTransactionService());
         } else {
+            groups = null;
             kafkaApi = new KafkaApi(runtime, settings.kafkaApi(), controller, replicas, store, firstShard.kafkaApi);
             runtime.loop()
                     .repeatEveryMs(
@@ -112,6 +118,11 @@ final class BrokerShard {
         return kafkaApi;
     }
 
+    /** Only for shard 0. See {@link GroupCoordinator#countMembers}. */
+    void countGroupMembers(Consumer<Map<PartitionId, Integer>> callback) {
+        Objects.requireNonNull(groups).countMembers(callback);
+    }
+
     int closeSessions(int maxCount) {
         return kafkaApi.closeSessions(maxCount);
     }
@@ -124,6 +135,7 @@ final class BrokerShard {
                 store.getAppendStallMs(),
                 runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated(),
                 runtime.batchingDelay().getFetchDelayMs(),
+                kafkaApi.getResponseWaitMs(),
                 runtime.loop().getMonotonicMs());
     }
 }

@@ -11,12 +11,14 @@ import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.GroupThread;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.groups.transaction.MarkerSender;
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.replication.retention.RetentionReply;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -40,6 +42,7 @@ import org.apache.kafka.common.requests.RequestContext;
  * on the {@link GroupThread}. Create it before the broker applies its first metadata.
  */
 public final class GroupCoordinator implements GroupService {
+    private final CoordinatorPartitionRouter router;
     private final CoordinatorFinder finder;
     private final ClassicGroupApi classicGroups;
     private final ConsumerGroupApi consumerGroups;
@@ -53,7 +56,7 @@ public final class GroupCoordinator implements GroupService {
     public GroupCoordinator(
             NodeRuntime runtime, GroupSettings settings, ControllerChannel controller, LocalReplicas replicas) {
         TransactionChannel channel = replicas.getTransactionParticipants().getChannel();
-        CoordinatorPartitionRouter router = new CoordinatorPartitionRouter(
+        router = new CoordinatorPartitionRouter(
                 runtime,
                 settings,
                 controller,
@@ -87,6 +90,11 @@ public final class GroupCoordinator implements GroupService {
     /** Returns the transaction coordinator, which keeps its state in the same offsets partitions. */
     public TransactionService getTransactionService() {
         return transactions;
+    }
+
+    /** Passes the member count of each loaded offsets partition that has members to {@code callback}, possibly inside the call. */
+    public void countMembers(Consumer<Map<PartitionId, Integer>> callback) {
+        router.countMembers(callback);
     }
 
     @Override

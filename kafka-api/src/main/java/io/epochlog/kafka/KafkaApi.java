@@ -88,6 +88,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class KafkaApi {
     private final BrokerContext context;
     private final SessionRegistry sessions;
+    private final IdleSessions idleSessions;
     private final ApiRegistry apis;
     private final ProducerIdOwnership ownership;
     private final ProduceHandler produceHandler;
@@ -156,6 +157,7 @@ public final class KafkaApi {
                 new ShardRouter(runtime, controller, shared));
         runtime.batchingDelay().setMaxDelayMs(settings.maxFetchPacingMs());
         sessions = new SessionRegistry(context, replicas);
+        idleSessions = new IdleSessions(runtime, sessions);
         AccessRules rules = new AccessRules();
         apis = new ApiRegistry(
                 settings, rules, settings.security().authenticationRequired() ? new AccessGate(context, rules) : null);
@@ -191,6 +193,16 @@ public final class KafkaApi {
     /** See {@link SessionRegistry#closeSessions}. */
     public int closeSessions(int maxCount) {
         return sessions.closeSessions(maxCount);
+    }
+
+    /** Closes the idle connection that is least likely to be used again, and returns whether there was one. */
+    public boolean evictIdleSession() {
+        return idleSessions.evictSession();
+    }
+
+    /** Returns for how long the oldest due response has waited. */
+    public long getResponseWaitMs() {
+        return sessions.getResponseWaitMs();
     }
 
     private void registerSecurityApis() {

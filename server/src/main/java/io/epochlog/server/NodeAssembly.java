@@ -270,6 +270,7 @@ final class NodeAssembly {
         }
         KafkaListener listener = new KafkaListener(
                 List.copyOf(shardLoops.values()), networkLoops, clientLimits, metrics, broker::openSession);
+        listener.setIdleConnectionEvictor(broker::evictIdleConnection);
 
         if (config.getValue(Catalog.WATCHDOG_ENABLE)) {
             listener.setConnectionTracker(watchdog::trackConnection);

@@ -46,7 +46,7 @@ final class SheddingPlanner {
     /** Added to each partition's load, so that idle and unreported partitions are spread by count. */
     private final long baseLoad;
 
-    /** The mean load of the source and the receivers, without the partitions that they lead for shedding brokers. */
+    /** The mean load of the receivers and the source, if that shed nothing. */
     private final long meanLoad;
 
     /** Only the partitions that {@code isMovable} accepts are planned, and only for brokers that {@code isReceiver} accepts. */
@@ -74,7 +74,7 @@ final class SheddingPlanner {
         }
         long totalLoad = sumLoads(ledIds) + sumLoads(displacedIds);
         for (int brokerId : List.copyOf(loadsByBrokerId.keySet())) {
-            totalLoad += measureReceiver(brokerId);
+            totalLoad += measureReceiver(brokerId, sourceId);
         }
         meanLoad = totalLoad / (loadsByBrokerId.size() + 1);
         batch.countInputs(replicaIds.size() * (loadsByBrokerId.size() + 1));
@@ -103,7 +103,7 @@ final class SheddingPlanner {
     }
 
     /** Counts also the partitions that will return to the broker, and returns its part of {@link #meanLoad}. */
-    private long measureReceiver(int brokerId) {
+    private long measureReceiver(int brokerId, int sourceId) {
         long totalLoad = 0;
         long ownLoad = 0;
         for (PartitionId partitionId : listReplicaIds(brokerId)) {
@@ -111,7 +111,7 @@ final class SheddingPlanner {
             int preferredId = partition.replicas().getFirst();
             if (getLeaderId(partition) == brokerId || preferredId == brokerId) {
                 totalLoad += getLoad(partitionId);
-                ownLoad += batch.getBroker(preferredId).shedding() ? 0 : getLoad(partitionId);
+                ownLoad += preferredId == sourceId ? 0 : getLoad(partitionId);
             }
         }
         loadsByBrokerId.put(brokerId, totalLoad);

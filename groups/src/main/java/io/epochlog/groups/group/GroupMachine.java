@@ -312,6 +312,14 @@ public final class GroupMachine {
         };
     }
 
+    public int countMembers() {
+        return switch (findGroup()) {
+            case ClassicGroup group -> group.numMembers();
+            case ConsumerGroup group -> group.numMembers();
+            case null, default -> 0;
+        };
+    }
+
     int getHeartbeatIntervalMs() {
         int memberCount = findGroup() instanceof ConsumerGroup group ? group.numMembers() : 0;
         return heartbeatIntervals.getIntervalMs(memberCount, context.getLoop().getMonotonicMs());

@@ -48,6 +48,10 @@ final class ActiveGroups {
         List.copyOf(machines.values()).forEach(this::stopMachine);
     }
 
+    int countMembers() {
+        return machines.values().stream().mapToInt(GroupMachine::countMembers).sum();
+    }
+
     Set<String> getGroupIds() {
         return machines.keySet();
     }

@@ -18,6 +18,7 @@ import io.epochlog.runtime.order.RequestOrder;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ public final class CoordinatorPartition implements GroupHost {
     private static final long EXPIRY_INTERVAL_MS = 600_000;
 
     private final GroupThread thread;
+    private final PartitionId partitionId;
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
     private final OffsetMemory offsetMemory;
@@ -75,6 +77,7 @@ public final class CoordinatorPartition implements GroupHost {
             CoordinatorPartitionTables tables,
             long logSizeBytes) {
         this.thread = thread;
+        this.partitionId = partitionId;
         this.order = new CoordinatorOrder(requestOrder, partitionId.index());
         this.liveRecords = liveRecords;
         this.offsets = offsets;
@@ -244,6 +247,13 @@ public final class CoordinatorPartition implements GroupHost {
 
     public BlockedRequests getBlockedRequests() {
         return blockedRequests;
+    }
+
+    void collectMemberCount(Map<PartitionId, Integer> counts) {
+        int memberCount = activeGroups.countMembers();
+        if (memberCount > 0) {
+            counts.put(partitionId, memberCount);
+        }
     }
 
     /** Adds each committed offset with the labels group, topic and partition. */

@@ -16,6 +16,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,14 @@ public final class CoordinatorPartitionRouter {
             request.fail(Errors.NOT_COORDINATOR);
         } else {
             partition.submitRequest(request);
+        }
+    }
+
+    public void countMembers(Consumer<Map<PartitionId, Integer>> callback) {
+        if (thread == null || listLedPartitions().isEmpty()) {
+            callback.accept(Map.of());
+        } else {
+            thread.countMembers(callback);
         }
     }
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -158,6 +159,15 @@ public final class GroupThread implements GroupContext {
     /** Call on the state thread. See {@link ControllerChannel#awaitStableMetadata}. */
     void awaitStableMetadata(Runnable task) {
         controller.awaitStableMetadata(task);
+    }
+
+    /** Call on the state thread, where {@code callback} runs too. */
+    void countMembers(Consumer<Map<PartitionId, Integer>> callback) {
+        postTask(() -> {
+            Map<PartitionId, Integer> counts = new TreeMap<>();
+            coordinatorPartitions.forEach(partition -> partition.collectMemberCount(counts));
+            postToStateThread(() -> callback.accept(counts));
+        });
     }
 
     /** Runs {@code task} on the state thread. */

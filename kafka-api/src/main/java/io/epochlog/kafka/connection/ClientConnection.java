@@ -62,4 +62,9 @@ public interface ClientConnection extends Prefetchable {
             EventLoop loop, Function<ClientConnection, ClientSession> sessionFactory, List<ByteBuffer> heldFrames) {
         throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot move between shards");
     }
+
+    /** Returns whether a request, or a part of one, has been read but not passed to the session. */
+    default boolean hasPendingInput() {
+        return false;
+    }
 }

@@ -57,6 +57,13 @@ final class ResponseQueue {
         return sessions.size() + bypassSessions.size() + memberSessions.size() + lowPrioritySessions.size();
     }
 
+    /** Returns for how long the oldest connection of the main queue has waited. */
+    long getWaitMs() {
+        return sessions.isEmpty()
+                ? 0
+                : loop.getMonotonicMs() - sessions.getFirst().getQueuedMs();
+    }
+
     void addSession(Session session, long previousResponseBytes) {
         boolean bypassing = previousResponseBytes >= LARGE_RESPONSE_BYTES
                 && (bypassSessions.size() + 1) * WRITES_PER_BYPASS < sessions.size();

@@ -78,6 +78,7 @@ public final class Session extends ClientState {
     private int urgentResponseCount;
 
     private long responseMs = Long.MAX_VALUE;
+    private long queuedMs;
     private long lowPriorityStartMs = NOT_QUEUED;
 
     /** Whether the client's requests appear to be independent of its responses. */
@@ -293,6 +294,13 @@ public final class Session extends ClientState {
         updateReadingPaused();
     }
 
+    /** Returns the time of the last response, or {@link Long#MAX_VALUE} while a request is in progress or may be unread. */
+    public long getIdleStartMs() {
+        return isIdle() && admission == null && !readingPaused && !connection.hasPendingInput()
+                ? responseMs
+                : Long.MAX_VALUE;
+    }
+
     /** Returns whether the connection can move now. */
     boolean isIdle() {
         return !closed && unansweredCount == 0 && unsentBytes + unsentSharedBytes == 0;
@@ -422,8 +430,13 @@ public final class Session extends ClientState {
         if (oldestExchange != null && oldestExchange.areAllHeartbeatsOrCommits()) {
             registry.getResponseQueue().addMemberSession(this);
         } else {
+            queuedMs = context.getLoop().getEventMs();
             registry.getResponseQueue().addSession(this, previousResponseBytes);
         }
+    }
+
+    long getQueuedMs() {
+        return queuedMs;
     }
 
     long getLowPriorityStartMs() {

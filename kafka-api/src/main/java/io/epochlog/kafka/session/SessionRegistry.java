@@ -119,6 +119,10 @@ public final class SessionRegistry {
         return floodControl;
     }
 
+    public long getResponseWaitMs() {
+        return responseQueue.getWaitMs();
+    }
+
     ResponseQueue getResponseQueue() {
         return responseQueue;
     }

@@ -110,6 +110,7 @@ final class ClientSocket implements SocketIo.Listener {
     /** Whether the client may not have acknowledged all output. */
     private boolean outputPending;
 
+    private volatile boolean inputPending;
     private boolean dispatchScheduled;
     private boolean paused;
     private boolean prefixRejected;
@@ -351,6 +352,11 @@ final class ClientSocket implements SocketIo.Listener {
         io.closeSocket();
         // A separate task, because the caller can be the session.
         loop.execute(() -> owner.runOnStateLoop(link::handleClose));
+    }
+
+    /** Thread-safe. */
+    boolean hasPendingInput() {
+        return inputPending;
     }
 
     boolean isClosed() {
@@ -596,6 +602,9 @@ final class ClientSocket implements SocketIo.Listener {
         if (inputBytes != accountedInputBytes) {
             budget.addInputBytes(inputBytes - accountedInputBytes);
             accountedInputBytes = inputBytes;
+        }
+        if (inputPending != (queuedBytes > 0 || framer.hasIncompleteRequest())) {
+            inputPending = queuedBytes > 0 || framer.hasIncompleteRequest();
         }
         long heldBytes = inputBytes + unsentBytes + encryptedBytes;
         if (heldBytes != accountedBytes) {

@@ -22,12 +22,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts Kafka connections on the state thread of shard 0. That carries them until they move to another shard, or else assigns them to
  * the network loops in rotation. */
 public final class KafkaListener {
+    /** Bounds the descriptors that evicted connections take from the broker's reserve. */
+    private static final int MAX_CLOSING_COUNT = 256;
 
     private final IoLoop stateLoop;
     private final ClientLimits limits;
@@ -41,6 +44,7 @@ public final class KafkaListener {
 
     private Function<Channel, Runnable> connectionTracker = _ -> () -> {};
     private final List<Channel> listenerChannels = new CopyOnWriteArrayList<>();
+    private BooleanSupplier idleConnectionEvictor = () -> false;
     private int connectionCount;
     private int nextLoopIndex;
     private final int acceptingLoopCount;
@@ -105,6 +109,11 @@ public final class KafkaListener {
         connectionTracker = tracker;
     }
 
+    /** Sets what closes an idle connection at the limit, and returns whether it has. Call before {@link #bindPort}. */
+    public void setIdleConnectionEvictor(BooleanSupplier evictor) {
+        idleConnectionEvictor = evictor;
+    }
+
     /** Binds one port, with which the others share all limits, and returns its number. Blocks, so the caller is not the state thread. */
     public int bindPort(InetSocketAddress address, @Nullable TlsContext tls, ClientListener clientListener) {
         Channel listener = Sockets.bindListener(
@@ -121,9 +130,9 @@ public final class KafkaListener {
     }
 
     private void acceptChannel(Channel channel, @Nullable TlsContext tls, ClientListener listener) {
-        if (connectionCount >= limits.maxConnections() && !evictUnauthenticatedLink()) {
+        if (connectionCount >= limits.maxConnections() && !evictConnection()) {
             rejections.increment();
-            log.logWarning("Refusing the connection from %s: client.max.connections=%d are open"
+            log.logWarning("Refusing the connection from %s: client.max.connections=%d are open, and none is idle"
                     .formatted(channel.remoteAddress(), limits.maxConnections()));
             channel.unsafe().closeForcibly();
             return;
@@ -165,6 +174,12 @@ public final class KafkaListener {
     private void removeLink(SessionLink link) {
         connectionCount--;
         unauthenticatedLinks.remove(link);
+    }
+
+    /** The evicted connection closes a moment later, on its own loop, and counts until then. */
+    private boolean evictConnection() {
+        return connectionCount < limits.maxConnections() + MAX_CLOSING_COUNT
+                && (evictUnauthenticatedLink() || idleConnectionEvictor.getAsBoolean());
     }
 
     /** Clients without credentials cannot lock others out by occupying all connections. */

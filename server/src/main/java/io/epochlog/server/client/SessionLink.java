@@ -128,6 +128,11 @@ final class SessionLink implements ClientConnection {
     }
 
     @Override
+    public boolean hasPendingInput() {
+        return socket.hasPendingInput();
+    }
+
+    @Override
     public void closeIfOutputStalled() {
         clientLoop.runOnNetworkLoop(socket::closeIfOutputStalled);
     }

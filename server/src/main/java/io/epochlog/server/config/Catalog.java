@@ -209,7 +209,7 @@ public final class Catalog {
                 "client.max.connections",
                 "maxConnections",
                 createRange("connections", 1, 1_000_000),
-                "A further connection replaces the oldest unauthenticated one, or is closed at once. Capped at the limit on open files, less up to 5,096 for the broker's own use.");
+                "A further connection replaces the oldest unauthenticated one, or one that has been idle for 5 s, or is closed at once. Capped at the limit on open files, less up to 5,096 for the broker's own use.");
         limits.expose(
                 "client.max.buffered.bytes",
                 "maxBufferedBytes",
@@ -407,7 +407,7 @@ public final class Catalog {
                 "controller.leader.return.partitions",
                 "movesPerBroker",
                 createRange("partitions", 0, 100_000),
-                "Leaderships that return to one broker at a time. 0 disables the return.");
+                "Leaderships that return to one broker at a time. 0 disables the return and load shedding.");
         balance.expose(
                 "controller.leader.max.excess.percent",
                 "maxExcessPercent",

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -341,6 +342,45 @@ class KafkaListenerTest {
         first.close();
         assertThat(takeNext(events)).isEqualTo("closed");
         assertAnswers(connect());
+    }
+
+    @Test
+    @Timeout(30)
+    void replacesIdleConnectionAtTheLimit() throws Exception {
+        List<ClientConnection> links = new CopyOnWriteArrayList<>();
+        listener = new KafkaListener(
+                stateLoop,
+                networkLoops,
+                new ClientLimits(MIB, 2, 8 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS),
+                new PrometheusMetrics(0),
+                link -> {
+                    links.add(link);
+                    return new EchoSession(link, events::add);
+                });
+        listener.setIdleConnectionEvictor(() -> {
+            links.stream()
+                    .filter(link -> !link.hasPendingInput())
+                    .findFirst()
+                    .orElseThrow()
+                    .close();
+            return true;
+        });
+        port = listener.bindPort(
+                LoopFixture.ANY_LOOPBACK_PORT, null, ClientListener.createDefault(SecuritySettings.DISABLED));
+        Socket sending = connect();
+        assertAnswers(sending);
+        sending.getOutputStream().write(encodeInt(2));
+        Socket idle = connect();
+        assertAnswers(idle);
+        while (!links.getFirst().hasPendingInput() || links.getLast().hasPendingInput()) {
+            Thread.sleep(1);
+        }
+
+        assertAnswers(connect());
+
+        assertClosed(idle);
+        sending.getOutputStream().write(new byte[] {7, 8});
+        assertThat(readResponse(sending)).containsExactly(7, 8);
     }
 
     @Test

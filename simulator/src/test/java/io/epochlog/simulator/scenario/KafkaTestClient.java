@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -245,6 +246,17 @@ final class KafkaTestClient extends TestClient {
         return Integer.parseInt(receiveResult(
                 FindCoordinatorResponseData.class,
                 response -> String.valueOf(response.errorCode() == 0 ? response.nodeId() : -1)));
+    }
+
+    /** Version 3 needs no second request with a member ID. */
+    void sendJoinGroup() {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId(GROUP_ID)
+                .setProtocolType("test")
+                .setSessionTimeoutMs(60_000)
+                .setRebalanceTimeoutMs(60_000);
+        request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("test"));
+        sendRequest(request, 3);
     }
 
     void sendHeartbeat() {

@@ -1,0 +1,83 @@
+package io.epochlog.broker;
+
+import io.epochlog.controller.client.ControllerClient;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.control.ClientLoadReport;
+import io.epochlog.runtime.EventLoop;
+import java.util.Iterator;
+import java.util.Map;
+
+/** Frees connections on a full broker, and sends the {@link ClientLoadReport}. Confined to the thread of shard 0. */
+final class ClientLoadMonitor {
+    private final EventLoop loop;
+    private final ControllerClient controller;
+    private final ShardSet shards;
+    private final long startMs;
+    private Map<PartitionId, Integer> memberCounts = Map.of();
+    private boolean countPending;
+    private boolean connectionsRefused;
+    private long waitSumMs;
+    private int sampleCount;
+
+    ClientLoadMonitor(EventLoop loop, ControllerClient controller, ShardSet shards) {
+        this.loop = loop;
+        this.controller = controller;
+        this.shards = shards;
+        startMs = loop.getMonotonicMs();
+    }
+
+    /** Call once all shards exist. */
+    void startReports(long sampleIntervalMs) {
+        loop.repeatEveryMs(sampleIntervalMs, () -> {
+            waitSumMs += shards.getShards().tailMap(1).values().stream()
+                    .mapToLong(shard -> shard.getStatus().responseWaitMs())
+                    .reduce(shards.getShard(0).getKafkaApi().getResponseWaitMs(), Math::max);
+            sampleCount++;
+        });
+        loop.repeatEveryMs(ClientLoadReport.INTERVAL_MS, this::sendReport);
+    }
+
+    /** See {@link BrokerNode#evictIdleConnection}. */
+    boolean evictIdleConnection() {
+        boolean evicted = shards.getShard(0).getKafkaApi().evictIdleSession();
+        if (!evicted) {
+            evictOnNextShard(shards.getShards().tailMap(1).values().iterator());
+        }
+        return evicted;
+    }
+
+    private void evictOnNextShard(Iterator<BrokerShard> remainingShards) {
+        if (!remainingShards.hasNext()) {
+            connectionsRefused = true;
+            return;
+        }
+        BrokerShard shard = remainingShards.next();
+        shard.getRuntime().loop().execute(() -> {
+            if (!shard.getKafkaApi().evictIdleSession()) {
+                loop.execute(() -> evictOnNextShard(remainingShards));
+            }
+        });
+    }
+
+    /** The report has the previous member counts, because the group thread can be busy for seconds. */
+    private void sendReport() {
+        ClientLoadReport report = new ClientLoadReport(
+                waitSumMs / Math.max(1, sampleCount),
+                connectionsRefused,
+                memberCounts,
+                loop.getMonotonicMs() - startMs);
+        if (!report.isNegligible()) {
+            controller.sendClientLoadReport(report);
+        }
+        waitSumMs = 0;
+        sampleCount = 0;
+        connectionsRefused = false;
+        if (!countPending) {
+            countPending = true;
+            shards.getShard(0).countGroupMembers(counts -> {
+                memberCounts = counts;
+                countPending = false;
+            });
+        }
+    }
+}
