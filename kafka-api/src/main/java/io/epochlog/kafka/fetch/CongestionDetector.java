@@ -18,12 +18,21 @@ final class CongestionDetector {
     /** With fewer responses per window, a longer delay saves too few packets. */
     private static final int MIN_PACING_SAMPLE_COUNT = 400;
 
+    /**
+     * Queues lower the rate of responses, since a consumer has one Fetch in flight. So a response counts once more toward
+     * that minimum for each such interval of queueing.
+     */
+    private static final long UNCONGESTED_RESPONSE_INTERVAL_MS = 25;
+
+    private static final int MAX_SAMPLE_WEIGHT = MIN_PACING_SAMPLE_COUNT / MIN_SAMPLE_COUNT;
+
     private static final long MIN_PACING_QUEUEING_DELAY_MS = 5;
     /** The batching delay settles at this multiple of the median queueing delay (journal/fleet-scale.md). */
     private static final int PACING_FACTOR = 4;
 
     private final BatchingDelay delay;
     private int sampleCount;
+    private long weightedSampleCount;
     private int queuedSampleCount;
     private int pacingSampleCount;
 
@@ -35,6 +44,7 @@ final class CongestionDetector {
     /** Queues count from half the batching delay, so slow clients cannot hold that above twice what they lose anyway. */
     void recordQueueingDelay(long queueingDelayMs) {
         sampleCount++;
+        weightedSampleCount += Math.min(MAX_SAMPLE_WEIGHT, 1 + queueingDelayMs / UNCONGESTED_RESPONSE_INTERVAL_MS);
         pacingSampleCount +=
                 queueingDelayMs >= Math.max(MIN_PACING_QUEUEING_DELAY_MS, delay.getFetchDelayMs() / PACING_FACTOR)
                         ? 1
@@ -44,9 +54,11 @@ final class CongestionDetector {
 
     private void completeWindow() {
         delay.setNetworkCongested(sampleCount >= MIN_SAMPLE_COUNT && 2 * queuedSampleCount > sampleCount);
-        delay.addNetworkDelayMs(sampleCount >= MIN_PACING_SAMPLE_COUNT && 2 * pacingSampleCount > sampleCount ? 1 : -1);
+        delay.addNetworkDelayMs(
+                weightedSampleCount >= MIN_PACING_SAMPLE_COUNT && 2 * pacingSampleCount > sampleCount ? 1 : -1);
         pacingSampleCount = 0;
         sampleCount = 0;
+        weightedSampleCount = 0;
         queuedSampleCount = 0;
     }
 }

@@ -20,7 +20,10 @@ class CongestionDetectorTest {
         "20000, 100, 100, 60",
         "20000, 100, 4, 0",
         "20000, 40, 100, 0",
-        "3000, 100, 100, 0"
+        "3000, 100, 20, 0",
+        "2000, 100, 70, 60",
+        "600, 100, 200, 60",
+        "400, 100, 5000, 0"
     })
     void queuesInTheNetworkRaiseTheDelayOfABrokerWithSpareCpuTime(
             int responseRate, int queuedPercent, long queueingDelayMs, long expectedDelayMs) {

@@ -47,6 +47,7 @@ public final class IoLoop extends ThreadLoop {
     private @Nullable StageSampler readSampler;
 
     private final ReadStatistics readStatistics = new ReadStatistics();
+    private final RunQueueClock runQueueClock = new RunQueueClock();
 
     private IoLoop(String threadName, Transport transport, NettyLoop nettyLoop, Consumer<Throwable> failureHandler) {
         super(nettyLoop, failureHandler);
@@ -146,13 +147,20 @@ public final class IoLoop extends ThreadLoop {
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }
 
+    /** Returns for how long the thread has waited for a core. Any thread may call this. */
+    long readRunQueueNanos() {
+        return runQueueClock.readWaitNanos();
+    }
+
     private void runIterations() {
+        runQueueClock.openFile();
         while (!nettyLoop.isTerminated()) {
             runIteration();
             if (socketPhaseStartNanos != NOT_STARTED && readSampler != null && readSampler.selectEvent()) {
                 readSampler.recordNanos(getMonotonicNanos() - socketPhaseStartNanos);
             }
         }
+        runQueueClock.closeFile();
     }
 
     private void runIteration() {

@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Drives a shard's {@link BatchingDelay} with the CPU time of its busiest loop. Confined to the state thread. */
+/** Drives a shard's {@link BatchingDelay} with its busiest loop's CPU time and wait for a core. Confined to the state thread. */
 public final class UtilizationSampler {
 
     private static final long SAMPLE_INTERVAL_MS = 50;
@@ -16,6 +16,7 @@ public final class UtilizationSampler {
     private final CpuSaturation saturation;
     private final List<IoLoop> loops;
     private final long[] cpuTimesNanos;
+    private final long[] runQueueTimesNanos;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final int coreCount = system.getAvailableProcessors();
     private final int shardCount;
@@ -32,6 +33,7 @@ public final class UtilizationSampler {
         this.saturation = saturation;
         this.loops = loops;
         cpuTimesNanos = loops.stream().mapToLong(IoLoop::getCpuTimeNanos).toArray();
+        runQueueTimesNanos = loops.stream().mapToLong(IoLoop::readRunQueueNanos).toArray();
         sampleNanos = System.nanoTime();
     }
 
@@ -51,9 +53,14 @@ public final class UtilizationSampler {
 
     private void recordSample() {
         long maxUsedNanos = 0;
+        long maxRunnableNanos = 0;
         for (int index = 0; index < loops.size(); index++) {
             long cpuTimeNanos = loops.get(index).getCpuTimeNanos();
-            maxUsedNanos = Math.max(maxUsedNanos, cpuTimeNanos - cpuTimesNanos[index]);
+            long runQueueNanos = loops.get(index).readRunQueueNanos();
+            long usedNanos = cpuTimeNanos - cpuTimesNanos[index];
+            maxUsedNanos = Math.max(maxUsedNanos, usedNanos);
+            maxRunnableNanos = Math.max(maxRunnableNanos, usedNanos + runQueueNanos - runQueueTimesNanos[index]);
+            runQueueTimesNanos[index] = runQueueNanos;
             cpuTimesNanos[index] = cpuTimeNanos;
         }
         long nowNanos = System.nanoTime();
@@ -67,7 +74,11 @@ public final class UtilizationSampler {
                 .mapToLong(loop -> loop.getReadStatistics().getSurplusBytes())
                 .sum();
         delay.addExcessCpuNanos(target.computeExcessNanos(
-                elapsedNanos, maxUsedNanos, processUsedNanos / shardCount, readSurplusBytes > previousSurplusBytes));
+                elapsedNanos,
+                maxUsedNanos,
+                maxRunnableNanos,
+                processUsedNanos / shardCount,
+                readSurplusBytes > previousSurplusBytes));
         long previousSparseCount = sparseReadCount;
         sparseReadCount = loops.stream()
                 .mapToLong(loop -> loop.getReadStatistics().getSparseReadCount())

@@ -12,18 +12,21 @@ class UtilizationTargetTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "quiet broker,                 1, 20,  30, false,  0",
-        "quiet broker with a scrub,    1, 30, 100, false,  0",
-        "one core below its target,    1, 60,  68, false,  0",
-        "core shared with a flush,     1, 50, 100, false, 60",
-        "two cores below their target, 2, 75, 130, false,  0",
-        "saturated loop on four cores, 4, 90, 120, false, 60",
-        "large requests,               2, 95, 190, true,   0"
+        "quiet broker,                 1, 20,  0,  30, false,  0",
+        "quiet broker with a scrub,    1, 30, 30, 100, false,  0",
+        "one core below its target,    1, 60,  5,  68, false,  0",
+        "core shared with a flush,     1, 50,  0, 100, false, 60",
+        "two cores below their target, 2, 75,  0, 130, false,  0",
+        "saturated loop on four cores, 4, 90,  0, 120, false, 60",
+        "cores shared with a process,  3, 37, 46,  77, false, 60",
+        "quiet broker on shared cores, 3, 15, 30,  30, false,  0",
+        "large requests,               2, 95,  5, 190, true,   0"
     })
     void delayConvergesFromEitherBound(
             String description,
             int coreCount,
             int loopPercent,
+            int runQueuePercent,
             int processPercent,
             boolean readsLarge,
             long expectedDelayMs) {
@@ -32,10 +35,11 @@ class UtilizationTargetTest {
             delay.setMaxDelayMs(MAX_DELAY_MS);
             delay.addExcessCpuNanos(initialExcessNanos);
             UtilizationTarget target = new UtilizationTarget(coreCount);
-            for (int count = 0; count < 100; count++) {
+            for (int count = 0; count < 200; count++) {
                 delay.addExcessCpuNanos(target.computeExcessNanos(
                         SAMPLE_NANOS,
                         SAMPLE_NANOS * loopPercent / 100,
+                        SAMPLE_NANOS * (loopPercent + runQueuePercent) / 100,
                         SAMPLE_NANOS * processPercent / 100,
                         readsLarge));
             }
