@@ -244,7 +244,6 @@ final class ClientLoop {
         enforceBufferLimit();
         long nowMs = loop.getMonotonicMs();
         for (ClientSocket socket : List.copyOf(sockets)) {
-            socket.releaseReservationIfSilent(nowMs);
             if (socket.computeTransferAgeMs(nowMs) > limits.transferTimeoutMs()) {
                 rejectSocket(
                         socket,

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes without its backlog, and 0 once
  * closed. Between calls, a backlog exists only while {@code unsentBytes} is positive.
  */
-final class ClientSocket implements SocketIo.Listener {
+final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
     /** A request of this size is read only once the session has admitted it. Under overload it waits in the kernel. */
     static final int LARGE_REQUEST_BYTES = 128 * 1024;
 
@@ -35,9 +35,6 @@ final class ClientSocket implements SocketIo.Listener {
     private static final long MAX_NANOS_PER_TASK = 1_000_000;
 
     private static final long MAX_OUTPUT_STALL_MS = 3_000;
-
-    /** Longer than the round trip to any live client. */
-    private static final long MAX_RESERVED_SILENCE_MS = 1_000;
 
     /** The heap that a queued request takes beyond its content. */
     private static final int REQUEST_OVERHEAD_BYTES = 96;
@@ -196,11 +193,15 @@ final class ClientSocket implements SocketIo.Listener {
             updateAuthentication();
         }
         long nowNanos = loop.beginEvent();
+        long previousReadMs = readMs;
         readMs = TimeUnit.NANOSECONDS.toMillis(nowNanos);
         silent = false;
         loop.getReadStatistics().recordRead(input.remaining(), readMs - inputProgressMs);
         boolean progressed = !framer.hasIncompleteRequest();
         boolean announced = framer.getAnnouncedBytes() > 0;
+        if (announced) {
+            budget.recordContinuation(readMs - previousReadMs, readMs);
+        }
 
         for (int count = 0; !closing && !prefixRejected && readPrefix(input); count++) {
             ByteBuffer request = framer.readRequest(input, owner.getRequestBuffer());
@@ -280,11 +281,18 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     /** A client that has stopped sending keeps only the bytes that it has sent, until the transfer timeout. */
-    void releaseReservationIfSilent(long nowMs) {
-        if (reservation != null && reading && nowMs - readMs > MAX_RESERVED_SILENCE_MS) {
+    @Override
+    public void releaseIfSilent(long deadlineMs) {
+        if (reading && readMs < deadlineMs) {
             discardReservation();
             silent = true;
         }
+    }
+
+    @Override
+    public void handleGrant() {
+        loop.requestImmediatePoll();
+        updateFlowControl();
     }
 
     int prefetchWrite() {
@@ -576,10 +584,7 @@ final class ClientSocket implements SocketIo.Listener {
             if (!dispatchable) {
                 return false;
             }
-            reservation = budget.reserveBytes(framer.getAnnouncedBytes(), () -> {
-                loop.requestImmediatePoll();
-                updateFlowControl();
-            });
+            reservation = budget.reserveBytes(framer.getAnnouncedBytes(), this);
         } else if (dispatchable) {
             reservation.requestBytes();
         }

@@ -3,7 +3,10 @@ package io.epochlog.server.client;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -25,6 +28,12 @@ final class InputBudget {
     /** Enough for a heartbeat. */
     private static final int MIN_READ_AHEAD_BYTES = 512;
 
+    /** A reservation for which others wait ends after this silence, so that frozen clients delay nobody. */
+    private static final long MIN_SILENCE_TIMEOUT_MS = 20;
+
+    /** It applies instead while requests continue after such silences, as on a slow link. Longer than any round trip. */
+    private static final long MAX_SILENCE_TIMEOUT_MS = 1_000;
+
     private final EventLoop loop;
     private final long limitBytes;
     private final LongSupplier bufferedBytes;
@@ -37,6 +46,16 @@ final class InputBudget {
 
     private long inputBytes;
     private long lastSequence;
+    private long lateInputMs = Long.MIN_VALUE;
+
+    /** The socket of a reservation. */
+    interface Holder {
+        /** Runs if the reservation was not granted at once. */
+        void handleGrant();
+
+        /** Releases the reservation if the socket has been read since {@code deadlineMs}, and nothing has arrived. */
+        void releaseIfSilent(long deadlineMs);
+    }
 
     /** {@code bufferedBytes} also counts the unsent responses, which share {@code limitBytes}. */
     InputBudget(
@@ -71,10 +90,17 @@ final class InputBudget {
                 RequestFramer.READ_AHEAD_BYTES);
     }
 
-    /** Returns the reservation of one request, which is granted if its bytes are free. Otherwise {@code onGranted} runs later. */
-    Reservation reserveBytes(int sizeBytes, Runnable onGranted) {
+    /** Call when bytes of an incomplete request arrive, {@code silenceMs} after its previous ones. */
+    void recordContinuation(long silenceMs, long nowMs) {
+        if (silenceMs >= MIN_SILENCE_TIMEOUT_MS) {
+            lateInputMs = nowMs;
+        }
+    }
+
+    /** Returns the reservation of one request, which is granted at once if its bytes are free. */
+    Reservation reserveBytes(int sizeBytes, Holder holder) {
         Share share = sizeBytes >= ClientSocket.LARGE_REQUEST_BYTES ? largeRequests : smallRequests;
-        Reservation reservation = new Reservation(share, sizeBytes, onGranted);
+        Reservation reservation = new Reservation(share, sizeBytes, holder);
         if (share.waitingReservations.isEmpty() && share.canGrant(reservation)) {
             reservation.grantBytes();
         } else {
@@ -89,8 +115,10 @@ final class InputBudget {
         private final long shareBytes;
         private final NavigableSet<Reservation> waitingReservations =
                 new TreeSet<>(Comparator.comparingLong(reservation -> reservation.sequence));
+        private final Set<Reservation> grantedReservations = new LinkedHashSet<>();
         private long usedBytes;
         private boolean grantScheduled;
+        private boolean reviewScheduled;
 
         Share(long shareBytes) {
             this.shareBytes = shareBytes;
@@ -113,8 +141,22 @@ final class InputBudget {
             while (!waitingReservations.isEmpty() && canGrant(waitingReservations.first())) {
                 Reservation next = waitingReservations.removeFirst();
                 next.grantBytes();
-                next.onGranted.run();
+                next.holder.handleGrant();
             }
+            if (!reviewScheduled && !waitingReservations.isEmpty()) {
+                reviewScheduled = true;
+                loop.scheduleMs(MIN_SILENCE_TIMEOUT_MS, this::releaseSilentReservations);
+            }
+        }
+
+        private void releaseSilentReservations() {
+            reviewScheduled = false;
+            long nowMs = loop.getMonotonicMs();
+            long timeoutMs =
+                    lateInputMs > nowMs - MAX_SILENCE_TIMEOUT_MS ? MAX_SILENCE_TIMEOUT_MS : MIN_SILENCE_TIMEOUT_MS;
+            List.copyOf(grantedReservations)
+                    .forEach(reservation -> reservation.holder.releaseIfSilent(nowMs - timeoutMs));
+            grantReservations();
         }
     }
 
@@ -123,13 +165,13 @@ final class InputBudget {
         private final long sequence = ++lastSequence;
         private final Share share;
         private final int sizeBytes;
-        private final Runnable onGranted;
+        private final Holder holder;
         private boolean granted;
 
-        private Reservation(Share share, int sizeBytes, Runnable onGranted) {
+        private Reservation(Share share, int sizeBytes, Holder holder) {
             this.share = share;
             this.sizeBytes = sizeBytes;
-            this.onGranted = onGranted;
+            this.holder = holder;
         }
 
         boolean isGranted() {
@@ -148,6 +190,7 @@ final class InputBudget {
             if (granted) {
                 granted = false;
                 share.usedBytes -= sizeBytes;
+                share.grantedReservations.remove(this);
             } else {
                 share.waitingReservations.remove(this);
             }
@@ -157,6 +200,7 @@ final class InputBudget {
         private void grantBytes() {
             granted = true;
             share.usedBytes += sizeBytes;
+            share.grantedReservations.add(this);
         }
     }
 }
