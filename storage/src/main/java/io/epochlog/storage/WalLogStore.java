@@ -351,13 +351,18 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public boolean isBacklogged() {
-        return getUnsyncedBytes() > context.settings().walBacklogBytes()
+        return getUnsyncedBytes() > getBacklogLimitBytes()
                 || journal.getCheckpointer().isBehind(CheckpointSchedule.Allowance.LIVE);
     }
 
     @Override
+    public long getBacklogLimitBytes() {
+        return wal.getBacklogLimitBytes();
+    }
+
+    @Override
     public boolean isBusy() {
-        return getUnsyncedBytes() > context.settings().walBacklogBytes() / 2
+        return getUnsyncedBytes() > getBacklogLimitBytes() / 2
                 || journal.getCheckpointer().isBehind(CheckpointSchedule.Allowance.BACKGROUND);
     }
 
@@ -395,14 +400,29 @@ public final class WalLogStore implements LogStore {
     public long getAppendStallMs() {
         // A full disk is reported separately, because its broker must stay live to serve reads and apply retention.
         boolean backlogged = isBacklogged() && !isDiskFull();
-        long backlogMs = stallTracker.measureStallMs(context.loop().getMonotonicMs(), backlogged, wal.getAppendCount());
+        long nowMs = context.loop().getMonotonicMs();
+        long backlogMs = stallTracker.measureStallMs(
+                nowMs,
+                backlogged,
+                new AppendStallTracker.Progress(
+                        wal.getAppendCount(), journal.getCheckpointer().getCompletedFraction()));
         long writeStallMs = isDiskFull()
-                ? Math.min(getWalStallMs(), diskSpace.getCheckDelayMs())
-                : Math.max(getWalStallMs(), repairs.getReplacementStallMs());
+                ? Math.min(wal.getProgress().getStallMs(), diskSpace.getCheckDelayMs())
+                : Math.max(wal.getProgress().getStallMs(), repairs.getReplacementStallMs());
         long readStallMs = Math.max(
                 directoryMonitor.getFailureDurationMs(),
                 context.disk().getReadStallMs() - PendingRead.STALL_TIMEOUT_MS);
-        return Math.max(Math.max(backlogMs, writeStallMs), readStallMs);
+        long stallMs = Math.max(Math.max(backlogMs, writeStallMs), readStallMs);
+        if (stallTracker.pollWarning(stallMs)) {
+            LOG.warn(
+                    "Unable to append: writeStallMs={}, checkpointStallMs={}, readStallMs={}, unsyncedBytes={}, uncheckpointedBytes={}",
+                    writeStallMs,
+                    backlogMs,
+                    readStallMs,
+                    getUnsyncedBytes(),
+                    journal.getCheckpointer().getSchedule().getUncheckpointedBytes());
+        }
+        return stallMs;
     }
 
     /** Starts to verify the logs' files, to measure the free space, and to restore deleted files. Call it once. */
@@ -448,6 +468,10 @@ public final class WalLogStore implements LogStore {
                 "storage_disk_usable_bytes", "Free space after the last write", diskSpace::getUsableBytes);
         metrics.registerGauge(
                 "storage_disk_full", "1 while writes are refused for lack of space", () -> isDiskFull() ? 1 : 0);
+        metrics.registerGauge(
+                "storage_wal_backlog_limit_bytes",
+                "Unsynced bytes above which appends wait; lower while the disk is slow",
+                this::getBacklogLimitBytes);
         metrics.registerGauge(
                 "storage_uncheckpointed_bytes",
                 "WAL bytes that a restart replays",

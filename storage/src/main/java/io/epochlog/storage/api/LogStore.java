@@ -82,6 +82,9 @@ public interface LogStore {
      */
     boolean isBacklogged();
 
+    /** Returns the unsynced bytes above which the store is backlogged. It is lower while the disk is slow. */
+    long getBacklogLimitBytes();
+
     /** Like {@link #isBacklogged}, but true sooner, so that appends that no client waits for never cause a backlog. */
     boolean isBusy();
 

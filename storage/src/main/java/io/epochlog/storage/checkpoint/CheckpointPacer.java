@@ -21,6 +21,7 @@ public final class CheckpointPacer {
 
     private final StoreContext context;
     private final CheckpointJob job;
+    private final QueueDepthLimiter depthLimiter;
     private final DoubleSupplier dueFraction;
     private final Runnable onComplete;
     private final int[] pendingSliceCounts;
@@ -35,9 +36,15 @@ public final class CheckpointPacer {
     private boolean completed;
 
     /** {@code dueFraction} never decreases, and reaches 1 in time even without appends. */
-    CheckpointPacer(StoreContext context, CheckpointJob job, DoubleSupplier dueFraction, Runnable onComplete) {
+    CheckpointPacer(
+            StoreContext context,
+            CheckpointJob job,
+            QueueDepthLimiter depthLimiter,
+            DoubleSupplier dueFraction,
+            Runnable onComplete) {
         this.context = context;
         this.job = job;
+        this.depthLimiter = depthLimiter;
         this.dueFraction = dueFraction;
         this.onComplete = onComplete;
         pendingSliceCounts = new int[context.threads().getWriters().size()];
@@ -111,9 +118,9 @@ public final class CheckpointPacer {
                 writer.thread(),
                 () -> {
                     if (firstStep < logCount) {
-                        job.writeLogs(writer, firstStep, endStep);
+                        depthLimiter.runTask(firstStep, endStep, (first, end) -> job.writeLogs(writer, first, end));
                     } else {
-                        job.syncLogs(firstStep - logCount, endStep - logCount);
+                        depthLimiter.runSyncTask(firstStep - logCount, endStep - logCount, job::syncLogs);
                     }
                     return endStep - firstStep;
                 },

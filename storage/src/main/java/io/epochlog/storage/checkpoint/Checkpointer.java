@@ -38,6 +38,7 @@ public final class Checkpointer {
     private final CheckpointSchedule schedule;
     private final CheckpointWriter writer;
     private final FileCleanup cleanup;
+    private final QueueDepthLimiter depthLimiter;
     private final Consumer<LogState> checkpointListener;
     private final BiConsumer<LogState, DamagedDataException> damageHandler;
     private final Set<LogState> logsInCache = new LinkedHashSet<>();
@@ -69,6 +70,7 @@ public final class Checkpointer {
         schedule = new CheckpointSchedule(context, loader, wal);
         writer = loader.createCheckpointWriter();
         cleanup = new FileCleanup(context, fileIds::isAllocatedByThisProcess);
+        depthLimiter = new QueueDepthLimiter(wal.getProgress()::isSlow, context.metrics().limitedCheckpointBatches);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }
@@ -101,7 +103,8 @@ public final class Checkpointer {
         return schedule.isBehind(allowance, getCompletedFraction());
     }
 
-    private double getCompletedFraction() {
+    /** Returns the completed part of the running checkpoint, or 1 if there is none. */
+    public double getCompletedFraction() {
         return pacer != null ? pacer.getCompletedFraction() : running ? 0 : 1;
     }
 
@@ -184,7 +187,7 @@ public final class Checkpointer {
                         callbacks.forEach(Runnable::run);
                     });
             context.writeWithRetry(writerThread, () -> job.planAdoption(walFiles, walCursor), _ -> {
-                pacer = new CheckpointPacer(context, job, dueFraction, commit);
+                pacer = new CheckpointPacer(context, job, depthLimiter, dueFraction, commit);
                 pacer.startDueSlices();
             });
         });

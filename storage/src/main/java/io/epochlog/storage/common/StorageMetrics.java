@@ -10,6 +10,7 @@ public final class StorageMetrics {
     public final Metrics.Histogram checkpointDuration;
     public final Metrics.Counter walBytes;
     public final Metrics.Counter checkpoints;
+    public final Metrics.Counter limitedCheckpointBatches;
     public final Metrics.Counter adoptedBytes;
     public final Metrics.Counter discardedBytes;
     public final Metrics.Counter failedWrites;
@@ -39,6 +40,9 @@ public final class StorageMetrics {
         checkpointDuration = metrics.createHistogram("storage_checkpoint_seconds", "Time to complete a checkpoint");
         walBytes = metrics.createCounter("storage_wal_bytes_total", "Bytes written to the WAL, with padding");
         checkpoints = metrics.createCounter("storage_checkpoints_total", "Completed checkpoints");
+        limitedCheckpointBatches = metrics.createCounter(
+                "storage_limited_checkpoint_batches_total",
+                "Checkpoint writes and syncs that ran with a short queue because the WAL was slow");
         adoptedBytes = metrics.createCounter(
                 "storage_adopted_bytes_total", "Bytes of large batches that stayed in their WAL file");
         discardedBytes = metrics.createCounter(

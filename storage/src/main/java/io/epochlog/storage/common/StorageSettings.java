@@ -10,7 +10,7 @@ import io.epochlog.runtime.disk.Disk;
  * @param checkpointIntervalBytes WAL bytes between checkpoints, at most three quarters of {@code cacheBytes}
  * @param checkpointDelayMs delay of the checkpoint that frees files after retention or deletion
  * @param walFileBytes capacity of the largest WAL file; the first files are smaller
- * @param walBacklogBytes unsynced WAL bytes above which the store is backlogged
+ * @param walBacklogBytes unsynced WAL bytes above which the store is backlogged; on a slow disk down to an eighth of that
  * @param commitIntervalNanos interval of group commits under load
  * @param segmentBytes size of a full segment; see {@code SegmentPolicy}
  * @param chunkBytes segment bytes per checksum and index entry

@@ -19,12 +19,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Writes frames to the WAL files, recycles files below the checkpoint, and preallocates more as the load needs them.
- * Confined to the WAL thread, except for {@link #listUsedFiles}.
+ * Confined to the WAL thread, except for {@link #listUsedFiles} and {@link #getProgress}.
  *
  * <p>Invariant: the files in use cover consecutive addresses. Before any byte of a frame is written, files with durable
  * headers cover the whole frame and the address after it. The WAL therefore never ends where its files end, which lets
@@ -39,6 +40,7 @@ public final class WalFileSet {
     private final DiskThreads threads;
     private final ByteBuffer headerBlock;
     private final ByteBuffer zeros;
+    private final WriteProgress progress;
     private final Deque<WalFile> usedFiles = new ArrayDeque<>();
     private final Deque<WalFile> freeFiles = new ArrayDeque<>();
 
@@ -66,12 +68,17 @@ public final class WalFileSet {
         this.threads = threads;
         headerBlock = disk.allocateAligned(Disk.BLOCK_SIZE);
         zeros = disk.allocateAligned(Math.min(settings.cacheBlockBytes(), 1 << 20));
+        progress = new WriteProgress(threads.getWalThread()::getMonotonicNanos, settings.cacheBlockBytes());
         for (WalFile file : files) {
             usedFiles.add(file);
             nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
             totalCapacityBytes += file.capacityBytes();
         }
         releaseFilesBelow(checkpointedAddress);
+    }
+
+    WriteProgress getProgress() {
+        return progress;
     }
 
     /** Writes and syncs a range of {@code view}. After an {@link IOException} the same range can be written again. */
@@ -123,13 +130,13 @@ public final class WalFileSet {
         long endAddress = Math.min(file.getEndAddress(), durableAddress);
         // The open handle may belong to the deleted file.
         closeFile(file);
-        createFile(file, false, handle -> writeRange(handle, file, view, startAddress, endAddress));
+        createFile(file, false, _ -> {}, handle -> writeRange(handle, file, view, startAddress, endAddress));
         if (file.getEndAddress() > durableAddress) {
             openFile(file);
         }
     }
 
-    private static void writeRange(DiskFile handle, WalFile file, CacheView view, long startAddress, long endAddress)
+    private void writeRange(DiskFile handle, WalFile file, CacheView view, long startAddress, long endAddress)
             throws IOException {
         for (long address = startAddress; address < endAddress; ) {
             ByteBuffer slice = view.getSlice(address, endAddress);
@@ -139,6 +146,7 @@ public final class WalFileSet {
                 throw new IOException("path=" + file.getPath() + " was truncated and is not restored yet");
             }
             handle.write(slice, file.getFilePosition(address));
+            progress.recordWrite(length);
             address += length;
         }
     }
@@ -204,11 +212,11 @@ public final class WalFileSet {
             }
         }
         if (freeFiles.isEmpty()) {
-            addFreeFile(createFile(planFile(), adopting, _ -> {}));
+            addFreeFile(createFile(planFile(), adopting, progress::recordWrite, _ -> {}));
         }
         WalFile freeFile = freeFiles.getFirst();
         if (!isComplete(freeFile)) {
-            createFile(freeFile, adopting, _ -> {});
+            createFile(freeFile, adopting, progress::recordWrite, _ -> {});
         }
         WalFile file = new WalFile(freeFile.number(), address, freeFile.capacityBytes());
         // The handle of a failed attempt may belong to a deleted file.
@@ -268,7 +276,7 @@ public final class WalFileSet {
         boolean sparse = adopting;
         threads.getMaintenanceThread().execute(() -> {
             try {
-                createFile(file, sparse, _ -> {});
+                createFile(file, sparse, _ -> {}, _ -> {});
                 threads.getWalThread().execute(() -> addFreeFile(file));
             } catch (IOException e) {
                 LOG.warn("Cannot preallocate path={}: {}", file.getPath(), e.getMessage());
@@ -281,7 +289,8 @@ public final class WalFileSet {
      * Writes every block once, so that later syncs need no file system journal commit. A {@code sparse} file gets only its
      * last block, because large frames amortize that commit. Runs on any thread.
      */
-    private WalFile createFile(WalFile file, boolean sparse, ContentWriter contentWriter) throws IOException {
+    private WalFile createFile(WalFile file, boolean sparse, IntConsumer writeListener, ContentWriter contentWriter)
+            throws IOException {
         String temporaryPath = file.getPath() + FileIo.TEMPORARY_SUFFIX;
         try {
             try (DiskFile handle = disk.openDirect(temporaryPath)) {
@@ -291,6 +300,7 @@ public final class WalFileSet {
                         written += zeros.capacity()) {
                     int length = Math.min(zeros.capacity(), file.capacityBytes() - written);
                     handle.write(zeros.slice(0, length), (long) Disk.BLOCK_SIZE + written);
+                    writeListener.accept(length);
                 }
                 contentWriter.writeContent(handle);
                 FileIo.syncFile(handle, temporaryPath);

@@ -34,6 +34,7 @@ public final class WalWriter {
     private final WalProof proof;
     private final long salt;
     private final Runnable onFrameDurable;
+    private final BacklogLimit backlogLimit;
     private final CommitCycle cycle;
     private final PacedTask commitTask;
     private final PacedTask awaitedCommitTask;
@@ -77,6 +78,7 @@ public final class WalWriter {
         this.proof = proof;
         this.salt = salt;
         this.onFrameDurable = onFrameDurable;
+        backlogLimit = new BacklogLimit(context.settings().walBacklogBytes());
         cycle = new CommitCycle(
                 context.loop(), context.batchingDelay(), context.settings().commitIntervalNanos());
         commitTask = new PacedTask(
@@ -120,6 +122,14 @@ public final class WalWriter {
 
     public long getStallMs() {
         return writeStartNanos < 0 ? 0 : (context.loop().getMonotonicNanos() - writeStartNanos) / 1_000_000;
+    }
+
+    public WriteProgress getProgress() {
+        return files.getProgress();
+    }
+
+    public long getBacklogLimitBytes() {
+        return backlogLimit.getLimitBytes();
     }
 
     /** Returns the address of the copy of {@code batches}. */
@@ -219,6 +229,7 @@ public final class WalWriter {
             sealFrame();
         }
         writeStartNanos = context.loop().getMonotonicNanos();
+        getProgress().beginFrame();
         Frame frame = frames.getFirst();
         CacheView view = cache.getView();
         WalCursor start = durableCursor;
@@ -229,8 +240,10 @@ public final class WalWriter {
     /** Runs on the WAL thread. A frame counts as durable only after its fsync. */
     private WalCursor writeFrame(CacheView view, WalCursor start, Frame frame) throws IOException {
         WalCursor end = WalFrames.writeHeader(view, start, frame.payloadBytes, frame.incarnation, salt);
+        getProgress().beginAttempt();
         files.writeDurably(view, start.address(), end.address());
         proof.recordSync(end);
+        getProgress().endFrame();
         return end;
     }
 
@@ -238,6 +251,7 @@ public final class WalWriter {
         long nowNanos = context.loop().getMonotonicNanos();
         context.metrics().walCommitDuration.recordNanos(nowNanos - writeStartNanos);
         context.metrics().walBytes.add(end.address() - durableCursor.address());
+        backlogLimit.recordFrame(end.address() - durableCursor.address(), (nowNanos - writeStartNanos) / 1_000_000);
         writeStartNanos = -1;
         durableCursor = end;
         Frame frame = frames.removeFirst();
