@@ -116,6 +116,10 @@ public final class ReplicaManager implements LocalReplicas {
                 "Partitions that this broker leads.",
                 set -> set.getLeaders().countLeaders(leader -> true));
         registerGauge(
+                "isr_sync_timeout_milliseconds",
+                "How long a lagging follower may acknowledge nothing; it grows with delays that most replicas share.",
+                set -> set.getLeaders().getSyncTimeoutMs());
+        registerGauge(
                 "under_min_isr_partitions",
                 "Led partitions that refuse writes because too few replicas are in sync.",
                 set -> set.getLeaders().countLeaders(leader -> !leader.hasEnoughReplicas()));

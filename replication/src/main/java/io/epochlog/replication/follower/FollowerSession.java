@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 final class FollowerSession {
     private static final Codec<LogSnapshot> SNAPSHOT_CODEC = Codec.deriveFrom(LogSnapshot.class);
 
+    /** For this long after the store was backlogged, the sessions share its backlog limit. */
+    private static final long SHARED_WINDOW_MS = 5_000;
+
     private final ReplicationContext context;
     private final BrokerIncarnation leader;
     private final int leaderShardIndex;
@@ -59,6 +62,7 @@ final class FollowerSession {
     private @Nullable Link link;
     private int nextHandle;
     private long closeMs;
+    private long sharedWindowEndMs = Long.MIN_VALUE;
     private long lastContactMs = Long.MIN_VALUE / 2;
 
     /** Whether the leader has closed the connection since it was last heard. */
@@ -184,6 +188,16 @@ final class FollowerSession {
     /** More than two leaders share two windows, down to a quarter each, since all fill the WAL ahead of live appends. */
     private int getCatchUpWindowBytes() {
         return context.settings().catchUpWindowBytes() * 2 / Math.clamp(sessionCount.getAsInt(), 2, 8);
+    }
+
+    /** Credit cannot be withdrawn, so the full windows of many leaders would take a slow disk seconds beyond its backlog limit. */
+    private long getLiveWindowBytes() {
+        long windowBytes = context.settings().liveWindowBytes();
+        return context.clock().getActiveMs() < sharedWindowEndMs
+                ? Math.min(
+                        windowBytes,
+                        Math.ceilDiv(context.store().getBacklogLimitBytes(), Math.max(1, sessionCount.getAsInt())))
+                : windowBytes;
     }
 
     private void connect() {
@@ -440,7 +454,7 @@ final class FollowerSession {
          * start gets a window: epoch starts need credit, and reads and retention need those.
          */
         private boolean grantCredit(boolean startsFetching) {
-            long newLiveLimit = durableLiveBytes + context.settings().liveWindowBytes();
+            long newLiveLimit = Math.max(liveLimitBytes, durableLiveBytes + getLiveWindowBytes());
             long newCatchUpLimit = Math.max(catchUpLimitBytes, durableCatchUpBytes + getCatchUpWindowBytes());
             if ((newLiveLimit == liveLimitBytes && newCatchUpLimit == catchUpLimitBytes)
                     || (context.store().isReserveExhausted() && !startsFetching)) {
@@ -449,6 +463,9 @@ final class FollowerSession {
             boolean backlogged = context.store().isBacklogged();
             boolean catchUpDelayed =
                     newCatchUpLimit != catchUpLimitBytes && context.store().isBusy();
+            if (backlogged) {
+                sharedWindowEndMs = context.clock().getActiveMs() + SHARED_WINDOW_MS;
+            }
             if (backlogged || catchUpDelayed) {
                 pollDisk();
             }

@@ -13,7 +13,7 @@ final class FollowerProgress {
     /** A slower follower keeps up once it has been as fast as a member must be for this long. */
     private static final long STEADY_PERIOD_MS = 5_000;
 
-    private static final int BACKPRESSURE_TIMEOUT_FACTOR = 3;
+    static final int BACKPRESSURE_TIMEOUT_FACTOR = 3;
     private static final long NO_LAG_TARGET = -1;
 
     private final BrokerIncarnation identity;
@@ -151,14 +151,12 @@ final class FollowerProgress {
 
     /**
      * Returns whether the follower is silent or too far behind. One that promptly syncs what it receives is only limiting
-     * the rate, as under overload, and gets longer: without it the leader would accept still more. If {@code
-     * leaderOverloaded}, any sync within {@code timeoutMs} counts as prompt, because the leader's own disk or network is saturated too.
+     * the rate, as under overload, and gets longer: without it the leader would accept still more. A sync within
+     * {@code syncTimeoutMs} counts as prompt.
      */
-    boolean isStalled(long nowMs, long timeoutMs, boolean leaderOverloaded) {
+    boolean isStalled(long nowMs, long timeoutMs, long syncTimeoutMs) {
         long lagMs = getLagMs(nowMs);
-        boolean syncing = subscription != null
-                && subscription.getSession().getUnacknowledgedMs(nowMs)
-                        <= (leaderOverloaded ? timeoutMs : timeoutMs / 2);
+        boolean syncing = subscription != null && subscription.getSession().getUnacknowledgedMs(nowMs) <= syncTimeoutMs;
         return getSilenceMs(nowMs) > timeoutMs
                 || lagMs > (syncing ? BACKPRESSURE_TIMEOUT_FACTOR * timeoutMs : timeoutMs);
     }

@@ -24,6 +24,7 @@ final class InSyncSet {
     private static final int MIN_RECORDED_COUNT = 2;
     private static final long REJOIN_DELAY_MS = 2_000;
     private static final int HAND_OVER_TIMEOUT_FACTOR = 3;
+    private static final int CREATION_TIMEOUT_FACTOR = 4;
 
     private final ReplicationContext context;
     private final PartitionLog log;
@@ -243,12 +244,12 @@ final class InSyncSet {
     }
 
     /** R4: proposes the ISR of the followers that are alive and keeping up, but never one of fewer than two members. */
-    void reviewMembers(int minInSyncCount, boolean leaderOverloaded, IsrRemovalLog removalLog) {
+    void reviewMembers(int minInSyncCount, SyncTimeout syncTimeout, IsrRemovalLog removalLog) {
         this.minInSyncCount = minInSyncCount;
-        this.leaderOverloaded = leaderOverloaded;
+        leaderOverloaded = syncTimeout.isLeaderOverloaded();
         long nowMs = context.clock().getActiveMs();
         followers.removeIf(follower -> !follower.recorded && !follower.proposed && follower.getSubscription() == null);
-        followers.forEach(follower -> reviewHealth(follower, nowMs, leaderOverloaded));
+        followers.forEach(follower -> reviewHealth(follower, nowMs, syncTimeout.getTimeoutMs()));
         boolean unavailable = countHealthyMembers() < minInSyncCount;
         boolean reassigned = isReassignmentCaughtUp();
         removalDeferred = false;
@@ -335,10 +336,11 @@ final class InSyncSet {
         }
     }
 
-    private void reviewHealth(FollowerProgress follower, long nowMs, boolean leaderOverloaded) {
+    private void reviewHealth(FollowerProgress follower, long nowMs, long syncTimeoutMs) {
         follower.usesDiskReserve &= follower.isDiskFull();
-        boolean stalled = (follower.isStalled(nowMs, context.settings().stallTimeoutMs(), leaderOverloaded)
-                        && !isTransferAwaited(follower, nowMs, leaderOverloaded))
+        boolean stalled = (follower.isStalled(nowMs, context.settings().stallTimeoutMs(), syncTimeoutMs)
+                        && !isTransferAwaited(follower, nowMs, syncTimeoutMs)
+                        && !isCreationAwaited(follower, nowMs))
                 || (follower.isDiskFull()
                         && (follower.isBehind() || follower.usesDiskReserve)
                         && holdsEpochStart(follower));
@@ -346,6 +348,18 @@ final class InSyncSet {
         if (stalled && follower.isRequired()) {
             follower.delayRejoin(nowMs + REJOIN_DELAY_MS);
         }
+    }
+
+    /** After a mass creation, a member can learn of a partition seconds after its leader. That delays no commit until the first append. */
+    private boolean isCreationAwaited(FollowerProgress follower, long nowMs) {
+        LineageEntry start = state.lastStart();
+        return follower.getSubscription() == null
+                && !holdsEpochStart(follower)
+                && start != null
+                && start.parentEpoch() == LogPosition.EMPTY.epoch()
+                && log.getLogEndOffset() == start.startOffset()
+                && nowMs - electionMs
+                        < CREATION_TIMEOUT_FACTOR * context.settings().stallTimeoutMs();
     }
 
     /** R10: a live member that has not followed this epoch may be the previous leader, and still state its high watermark. */
@@ -380,7 +394,7 @@ final class InSyncSet {
     }
 
     /** Arriving bytes are progress, unless the commit can do without this follower because the others have capacity to spare. */
-    private boolean isTransferAwaited(FollowerProgress follower, long nowMs, boolean leaderOverloaded) {
+    private boolean isTransferAwaited(FollowerProgress follower, long nowMs, long syncTimeoutMs) {
         return follower.isSaturated(nowMs)
                 && 1
                                 + followers.stream()
@@ -389,7 +403,7 @@ final class InSyncSet {
                                                 && !other.isStalled(
                                                         nowMs,
                                                         context.settings().stallTimeoutMs(),
-                                                        leaderOverloaded))
+                                                        syncTimeoutMs))
                                         .count()
                         < minInSyncCount;
     }

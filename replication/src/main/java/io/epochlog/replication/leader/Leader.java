@@ -552,7 +552,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
             return;
         }
         if (isStarted()) {
-            isr.reviewMembers(minInSyncCount, leaderSet.isOverloaded(), leaderSet.getRemovalLog());
+            isr.reviewMembers(minInSyncCount, leaderSet.getSyncTimeout(), leaderSet.getRemovalLog());
             isr.reviewCutLinks(leaderSet::hasSession);
             advanceHighWatermark();
         } else {

@@ -15,6 +15,7 @@ import io.epochlog.replication.protocol.LeaderMessage;
 import io.epochlog.replication.protocol.LeaderMessage.EpochAnswer;
 import io.epochlog.replication.protocol.ReusableResponse;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.RecentPeak;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.codec.MalformedDataException;
 import io.epochlog.runtime.network.CloseReason;
@@ -56,6 +57,7 @@ public final class LeaderSession {
     private final Map<PartitionId, EpochLookup> waitingLookups = new LinkedHashMap<>();
     private final Deque<PendingProbe> pendingProbes = new ArrayDeque<>();
     private final SentPositions sentPositions = new SentPositions();
+    private final RecentPeak peakDelayMs = new RecentPeak(SyncTimeout.WINDOW_MS);
     private long sentResponseCount;
     private long sentProbeSequence;
     private int sentFeatureVersion;
@@ -134,6 +136,11 @@ public final class LeaderSession {
     /** Returns for how long the follower has had entries to sync and has acknowledged none. */
     long getUnacknowledgedMs(long nowMs) {
         return sentPositions.isEmpty() ? 0 : nowMs - Math.max(lastAcknowledgementMs, sentPositions.getOldestSentMs());
+    }
+
+    /** Returns the longest recent time from sending entries to their acknowledgement. */
+    long getPeakDelayMs(long nowMs) {
+        return peakDelayMs.getPeak(nowMs);
     }
 
     boolean isFollowerDiskFull() {
@@ -364,9 +371,9 @@ public final class LeaderSession {
             lastQueuedProgressMs = lastContactMs;
         }
         if (sentPositions.hasPositionWithin(responseCount)) {
-            context.metrics()
-                    .replicateStage
-                    .recordNanos(TimeUnit.MILLISECONDS.toNanos(lastContactMs - sentPositions.getOldestSentMs()));
+            long delayMs = lastContactMs - sentPositions.getOldestSentMs();
+            context.metrics().replicateStage.recordNanos(TimeUnit.MILLISECONDS.toNanos(delayMs));
+            peakDelayMs.recordSample(delayMs, lastContactMs);
         }
         for (int prefetchedCount = 0; sentPositions.hasPositionWithin(responseCount); prefetchedCount--) {
             if (prefetchedCount == 0) {

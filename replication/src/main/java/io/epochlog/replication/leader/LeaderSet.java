@@ -43,11 +43,6 @@ public final class LeaderSet {
 
     private static final int MAX_TICK_MULTIPLE = 2;
 
-    /** Covers the time between two checkpoints of an overloaded store, in which it has room. */
-    private static final long OVERLOAD_EXPIRY_MS = 5_000;
-
-    private static final long SLOW_SYNC_MS = 100;
-
     /** Most leaders leave the set of watched ones on each tick, and below this size it is not rehashed for that. */
     private static final int MIN_WATCHED_CAPACITY = 512;
 
@@ -66,11 +61,11 @@ public final class LeaderSet {
     private final CompactionTask compaction;
     private final FollowerComparison comparison = new FollowerComparison();
     private final IsrRemovalLog removalLog = new IsrRemovalLog();
+    private final SyncTimeout syncTimeout;
     private final PacedTask sendTask;
     private final TokenBucket reassignmentThrottle;
     private long lastContactMs;
     private long tickCount;
-    private long overloadEndMs = Long.MIN_VALUE;
     private boolean fencedSinceUpdate;
     private int uncommittedEpochCount;
     private int newEpochCount;
@@ -80,6 +75,7 @@ public final class LeaderSet {
     public LeaderSet(ReplicationContext context, Participants participants) {
         this.context = context;
         refresher = context.refresher();
+        syncTimeout = new SyncTimeout(context);
         retention = new RetentionTask(context, refresher, participants);
         logStartRecorder = new LogStartRecorder(context);
         loadReporter = new LoadReporter(context);
@@ -199,9 +195,12 @@ public final class LeaderSet {
         return compaction;
     }
 
-    /** Returns whether this broker's own store was recently backlogged or slow to sync, or its network congested. */
-    boolean isOverloaded() {
-        return context.clock().getActiveMs() < overloadEndMs;
+    SyncTimeout getSyncTimeout() {
+        return syncTimeout;
+    }
+
+    public long getSyncTimeoutMs() {
+        return syncTimeout.getTimeoutMs();
     }
 
     boolean hasBackloggedQueues() {
@@ -309,11 +308,7 @@ public final class LeaderSet {
     }
 
     public void handleTick() {
-        if (context.store().isBacklogged()
-                || context.store().getWalStallMs() >= SLOW_SYNC_MS
-                || context.runtime().batchingDelay().isNetworkCongested()) {
-            overloadEndMs = context.clock().getActiveMs() + OVERLOAD_EXPIRY_MS;
-        }
+        syncTimeout.handleTick(sessions.values());
         List.copyOf(sessions.values()).forEach(LeaderSession::handleTick);
         long nowMs = context.clock().getActiveMs();
         if (++tickCount % (DelayMeter.WINDOW_MS / ReplicationSettings.TICK_INTERVAL_MS) == 0) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower that limits the rate is told apart from one that has stopped. */
 final class BackpressureTest {
@@ -93,7 +92,7 @@ final class BackpressureTest {
 
     @Test
     void slowSyncOfLaggingFollowerKeepsTheIsrIfTheLeadersDiskIsSlowToo() {
-        delayRecordAndItsSync(300);
+        delayRecordAndItsSync(800, 1_300);
 
         assertThat(scenario.listIsr()).containsExactly(A, B, C);
         assertThat(scenario.getHighWatermark(A)).isEqualTo(11);
@@ -101,7 +100,52 @@ final class BackpressureTest {
 
     @Test
     void slowSyncOfLaggingFollowerShrinksTheIsrIfTheLeadersDiskIsFast() {
-        delayRecordAndItsSync(0);
+        delayRecordAndItsSync(0, 1_300);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+    }
+
+    @Test
+    void syncBelowASecondOfLaggingFollowerKeepsTheIsr() {
+        delayRecordAndItsSync(0, 800);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getHighWatermark(A)).isEqualTo(11);
+    }
+
+    @Test
+    void delayThatAllFollowersHadRecentlyKeepsTheIsr() {
+        delaySyncs(500, B, C);
+        delaySyncs(1_600, C);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B, C);
+        assertThat(scenario.getHighWatermark(A)).isEqualTo(12);
+    }
+
+    @Test
+    void followerDoesNotExtendItsOwnTimeout() {
+        delaySyncs(500, C);
+        delaySyncs(1_300, C);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+    }
+
+    @Test
+    void extendedTimeoutExpires() {
+        delaySyncs(500, B, C);
+        scenario.runForMs(10_000);
+        delaySyncs(1_300, C);
+
+        assertThat(scenario.listIsr()).containsExactly(A, B);
+    }
+
+    @Test
+    void silentFollowerLeavesTheIsrAfterOneSecondDespiteSharedDelays() {
+        delaySyncs(700, B, C);
+        scenario.simulation.getNetwork().partition(A, C);
+        scenario.sendRecords(A, 1);
+
+        scenario.runForMs(1_200);
 
         assertThat(scenario.listIsr()).containsExactly(A, B);
     }
@@ -118,7 +162,6 @@ final class BackpressureTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void syncOverASecondKeepsTheIsrIfTheLeadersSyncWasAlmostAsSlow() {
         scenario.getNode(A).stallLoops("wal", 1_200);
         scenario.getNode(C).stallLoops("wal", 1_800);
@@ -149,8 +192,14 @@ final class BackpressureTest {
         assertThat(client.receiveProduceResult()).isEqualTo("NOT_ENOUGH_REPLICAS_AFTER_APPEND");
     }
 
-    /** One record waits 1.2 s for C's credit, and then 0.8 s for C's sync. */
-    private void delayRecordAndItsSync(long leaderSyncMs) {
+    private void delaySyncs(long syncMs, Integer... followerIds) {
+        List.of(followerIds).forEach(followerId -> scenario.getNode(followerId).stallLoops("wal", syncMs));
+        scenario.sendRecords(A, 1);
+        scenario.runForMs(syncMs + 100);
+    }
+
+    /** One record waits 1.2 s for C's credit, and then for C's sync. */
+    private void delayRecordAndItsSync(long leaderSyncMs, long followerSyncMs) {
         withholdCredit();
         scenario.runForMs(1_000);
         scenario.getNode(A).stallLoops("wal", leaderSyncMs);
@@ -158,8 +207,8 @@ final class BackpressureTest {
         scenario.runForMs(1_200);
         scenario.getProxy(C).editRequests(message -> message);
         scenario.waitUntil(() -> scenario.getLog(C).getLogEndOffset() == 11);
-        scenario.getNode(C).stallLoops("wal", 800);
-        scenario.runForMs(1_000);
+        scenario.getNode(C).stallLoops("wal", followerSyncMs);
+        scenario.runForMs(followerSyncMs + 200);
     }
 
     private void withholdCredit() {

@@ -12,7 +12,6 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.PartitionProposal;
-import io.epochlog.runtime.BatchingDelay;
 import io.epochlog.simulator.SupersededFollower;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedCluster;
@@ -63,12 +62,9 @@ final class PartialFailureTest {
                 .isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void leaderOnACongestedNetworkKeepsAFollowerThatAcknowledgesLate(boolean congested) {
+    @Test
+    void leaderKeepsAFollowerThatAcknowledgesLate() {
         ClusterScenario scenario = new ClusterScenario();
-        BatchingDelay delay = scenario.getBroker(A).runtime().batchingDelay();
-        scenario.simulation.addStepHook(() -> delay.setNetworkCongested(congested));
 
         // Every 700 ms B receives records, and A then gets the acknowledgement of those of the round before.
         SimulatedNetwork network = scenario.simulation.getNetwork();
@@ -87,7 +83,7 @@ final class PartialFailureTest {
             scenario.runForMs(640);
         }
 
-        assertThat(scenario.cluster.getCount("isr_shrinks_total") == 0).isEqualTo(congested);
+        assertThat(scenario.cluster.getCount("isr_shrinks_total")).isZero();
     }
 
     @Test
