@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
@@ -14,12 +15,18 @@ import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** The work of the group thread for a change of the metadata. */
 class CoordinatorLoadTest {
+    private static final GroupSettings SMALL_MEMORY_SETTINGS = new GroupSettings(
+            1, 1_000, 1_800_000, 300, 1_000_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 1 << 20, 1 << 20);
+
     private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, CoordinatorFixture.SETTINGS);
 
     @Test
@@ -40,6 +47,33 @@ class CoordinatorLoadTest {
 
         assertThat(client.commitOffset(6, 0)).isNotEqualTo(Errors.NONE);
         assertThat(fixture.getCount("group_topic_reviews_total")).isEqualTo(initialCount + 1);
+    }
+
+    @Test
+    void deletionOfConsumedTopicsLeavesMemoryForTransactions() {
+        List<String> names =
+                IntStream.range(0, 20).mapToObj(index -> "scans-" + index).toList();
+        CoordinatorFixture small = CoordinatorFixture.startCoordinator(1, SMALL_MEMORY_SETTINGS);
+        small.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        List<Uuid> topicIds =
+                names.stream().map(name -> small.createTopic(name, 1)).toList();
+        Errors error = Errors.NONE;
+        for (int index = 0; error == Errors.NONE; index++) {
+            String groupId = "container-tracking-dashboard-" + index / names.size();
+            int topicIndex = index % names.size();
+            error = new OffsetClient(small, groupId, names.get(topicIndex), topicIds.get(topicIndex))
+                    .commitOffset(1, 0);
+        }
+        assertThat(error).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+
+        names.forEach(name -> small.hideTopic(name, 10));
+        small.simulation.runForMs(1_000);
+        small.failOver();
+
+        InitProducerIdRequestData request =
+                new InitProducerIdRequestData().setTransactionalId("processor").setTransactionTimeoutMs(60_000);
+        assertThat(((InitProducerIdResponseData) small.callTransactionApi(request, 4)).errorCode())
+                .isZero();
     }
 
     @Test

@@ -25,9 +25,12 @@ public record CoordinatorPartitionTables(
                 new RecordTable<>(-4, long.class, PendingOffset.CODEC, offset -> offset.estimateHeapBytes()),
                 new RecordTable<>(
                         -5, ReleasedOffset.Key.class, ReleasedOffset.CODEC, ReleasedOffset::estimateHeapBytes),
-                new RecordTable<>(-500, DeletionMarker.class, DeletionMarker.CODEC, DeletionMarker::estimateHeapBytes),
+                new RecordTable<>(-500, DeletionMarker.class, DeletionMarker.CODEC, _ -> DeletionMarker.HEAP_BYTES)
+                        .shareKeysWith(marker -> marker),
                 new RecordTable<>(-501, long.class, Codec.deriveFrom(long.class), _ -> 100),
-                new RecordTable<>(-503, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHeapBytes),
+                new RecordTable<>(
+                                -503, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHiddenHeapBytes)
+                        .shareKeysWith(SavedOffsets::key),
                 new RecordTable<>(-504, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHeapBytes));
     }
 

@@ -6,7 +6,16 @@ import io.epochlog.runtime.codec.Codec;
 public record DeletionMarker(String groupId, String topicName) {
     public static final Codec<DeletionMarker> CODEC = Codec.deriveFrom(DeletionMarker.class);
 
-    public long estimateHeapBytes() {
-        return 300L + 3L * groupId.length() + topicName.length();
+    /** The heap of a marker without its strings, which it shares with the other markers of its group and of its name. */
+    public static final int HEAP_BYTES = 90;
+
+    public DeletionMarker {
+        groupId = groupId.intern();
+        topicName = topicName.intern();
+    }
+
+    /** Returns the heap that all markers of one group ID or one topic name share. */
+    public static long estimateSharedBytes(String groupIdOrTopicName) {
+        return 140L + (long) Character.BYTES * groupIdOrTopicName.length();
     }
 }

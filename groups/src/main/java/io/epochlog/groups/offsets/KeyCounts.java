@@ -17,12 +17,14 @@ import java.util.stream.Stream;
 public final class KeyCounts<K> {
     private final Map<K, Integer> countsByKey = new LinkedHashMap<>();
 
-    public void addKey(K key) {
-        countsByKey.merge(key, 1, Integer::sum);
+    /** Returns whether no other element has {@code key}. */
+    public boolean addKey(K key) {
+        return countsByKey.merge(key, 1, Integer::sum) == 1;
     }
 
-    public void removeKey(K key) {
-        countsByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+    /** Returns whether no other element has {@code key}. */
+    public boolean removeKey(K key) {
+        return countsByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1) == null;
     }
 
     public Stream<K> streamKeys() {

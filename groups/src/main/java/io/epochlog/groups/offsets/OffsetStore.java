@@ -69,7 +69,7 @@ public final class OffsetStore {
             if (topic != null) {
                 removeTopic(topic);
             }
-            GroupOffsets group = groups.computeIfAbsent(change.groupId(), groupId -> {
+            GroupOffsets group = groups.computeIfAbsent(change.groupId().intern(), groupId -> {
                 heapBytes += computeGroupBytes(groupId);
                 return new GroupOffsets(groupId, new TreeMap<>());
             });

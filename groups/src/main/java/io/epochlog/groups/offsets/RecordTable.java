@@ -31,6 +31,7 @@ public final class RecordTable<K, V> {
     private Runnable changeListener = () -> {};
     private Consumer<K> additionListener = _ -> {};
     private Consumer<K> removalListener = _ -> {};
+    private @Nullable Function<V, K> keyGetter;
     private long heapBytes;
 
     /** Takes the fields of a record. The value of a tombstone is null. */
@@ -38,12 +39,18 @@ public final class RecordTable<K, V> {
         void addRecord(byte[] key, byte @Nullable [] value);
     }
 
-    /** {@code keyType} is negative, unlike Kafka's. {@code heapEstimator} also bounds the size of a value's record. */
+    /** {@code keyType} is negative, unlike Kafka's. {@code heapEstimator} also stands for the size of a value's record. */
     public RecordTable(int keyType, Class<K> keyClass, Codec<V> valueCodec, ToLongFunction<V> heapEstimator) {
         this.keyType = (short) keyType;
         this.keyCodec = Codec.deriveFrom(keyClass);
         this.valueCodec = valueCodec;
         this.heapEstimator = heapEstimator;
+    }
+
+    /** Makes a loaded entry use the key that its value contains, instead of a second copy. Returns this table. */
+    public RecordTable<K, V> shareKeysWith(Function<V, K> valueKeyGetter) {
+        keyGetter = valueKeyGetter;
+        return this;
     }
 
     public @Nullable V findValue(K key) {
@@ -57,6 +64,11 @@ public final class RecordTable<K, V> {
 
     public long getHeapBytes() {
         return heapBytes;
+    }
+
+    /** Counts heap that several values share, and that the estimator therefore omits. */
+    public void addSharedBytes(long deltaBytes) {
+        heapBytes += deltaBytes;
     }
 
     /** Changes the map, and adds the change to the next write. Null removes the key. */
@@ -105,7 +117,12 @@ public final class RecordTable<K, V> {
         if (key.getShort(0) != keyType) {
             return false;
         }
-        storeValue(keyCodec.decode(key.position(Short.BYTES)), value == null ? null : valueCodec.decode(value));
+        V decoded = value == null ? null : valueCodec.decode(value);
+        storeValue(
+                decoded != null && keyGetter != null
+                        ? keyGetter.apply(decoded)
+                        : keyCodec.decode(key.position(Short.BYTES)),
+                decoded);
         return true;
     }
 

@@ -18,7 +18,11 @@ public record SavedOffsets(Key key, long checkpointMs, ByteBuffer encodedOffsets
     public static final Codec<SavedOffsets> CODEC = Codec.deriveFrom(SavedOffsets.class);
 
     /** {@code topicId} is the ID among nodes, which stays when a topic is undeleted under another name. */
-    public record Key(String groupId, UUID topicId) {}
+    public record Key(String groupId, UUID topicId) {
+        public Key {
+            groupId = groupId.intern();
+        }
+    }
 
     public SavedOffsets {
         // A decoded buffer would keep the whole write in memory.
@@ -39,5 +43,10 @@ public record SavedOffsets(Key key, long checkpointMs, ByteBuffer encodedOffsets
 
     public long estimateHeapBytes() {
         return 300L + 3L * key.groupId().length() + encodedOffsets.remaining();
+    }
+
+    /** Omits the group ID, which the group's offsets or {@link DeletionMarker}s hold too while its topic is hidden. */
+    public long estimateHiddenHeapBytes() {
+        return 176L + encodedOffsets.remaining();
     }
 }

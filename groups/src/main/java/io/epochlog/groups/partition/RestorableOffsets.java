@@ -282,7 +282,10 @@ public final class RestorableOffsets {
         merged.addAll(offsets);
         table.putValue(
                 key,
-                SavedOffsets.createFrom(key, coordinatorPartition.getTopics().getRetentionCheckpointMs(), merged));
+                SavedOffsets.createFrom(
+                        previous == null ? key : previous.key(),
+                        coordinatorPartition.getTopics().getRetentionCheckpointMs(),
+                        merged));
     }
 
     private SavedOffsets.Key createKey(String groupId, Uuid clientTopicId) {

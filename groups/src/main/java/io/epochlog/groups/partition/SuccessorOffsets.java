@@ -62,7 +62,7 @@ public final class SuccessorOffsets {
         this.groups = groups;
         markers = tables.deletionMarkers();
         deletionIndex = tables.deletionIndex();
-        markers.getValues().forEach(marker -> addMarker(marker.groupId(), marker.topicName()));
+        markers.getValues().forEach(this::addMarker);
     }
 
     /** Returns the groups that a recorded deletion has marked. Must precede the removal of deleted topics' offsets. */
@@ -73,7 +73,7 @@ public final class SuccessorOffsets {
             for (String groupId : groups.getGroupIds()) {
                 UnrecordedDeletions.selectDeletedNames(
                                 coordinatorPartition, groupId, groups.findGroup(groupId), getSubscribedNames(groupId))
-                        .forEach(topicName -> addMarker(groupId, topicName));
+                        .forEach(topicName -> addMarker(new DeletionMarker(groupId, topicName)));
             }
         }
         return markedGroupIds;
@@ -246,7 +246,7 @@ public final class SuccessorOffsets {
                 .distinct()
                 .forEach(marker -> {
                     prepareUndeletion(marker);
-                    addMarker(marker.groupId(), marker.topicName());
+                    addMarker(marker);
                     markedGroupIds.add(marker.groupId());
                 });
         return markedGroupIds;
@@ -314,10 +314,15 @@ public final class SuccessorOffsets {
                 .toList();
     }
 
-    private void addMarker(String groupId, String topicName) {
-        if (markedNamesByGroupId.computeIfAbsent(groupId, _ -> new TreeSet<>()).add(topicName)) {
-            markedNames.addKey(topicName);
-            DeletionMarker marker = new DeletionMarker(groupId, topicName);
+    private void addMarker(DeletionMarker marker) {
+        Set<String> topicNames = markedNamesByGroupId.computeIfAbsent(marker.groupId(), groupId -> {
+            markers.addSharedBytes(DeletionMarker.estimateSharedBytes(groupId));
+            return new TreeSet<>();
+        });
+        if (topicNames.add(marker.topicName())) {
+            if (markedNames.addKey(marker.topicName())) {
+                markers.addSharedBytes(DeletionMarker.estimateSharedBytes(marker.topicName()));
+            }
             if (markers.findValue(marker) == null) {
                 unstoredMarkers.add(marker);
             }
@@ -327,10 +332,13 @@ public final class SuccessorOffsets {
     private void removeMarker(DeletionMarker marker) {
         Set<String> topicNames = Objects.requireNonNull(markedNamesByGroupId.get(marker.groupId()));
         topicNames.remove(marker.topicName());
-        markedNames.removeKey(marker.topicName());
         unstoredMarkers.remove(marker);
+        if (markedNames.removeKey(marker.topicName())) {
+            markers.addSharedBytes(-DeletionMarker.estimateSharedBytes(marker.topicName()));
+        }
         if (topicNames.isEmpty()) {
             markedNamesByGroupId.remove(marker.groupId());
+            markers.addSharedBytes(-DeletionMarker.estimateSharedBytes(marker.groupId()));
         }
         if (markers.findValue(marker) != null) {
             markers.putValue(marker, null);
