@@ -7,6 +7,7 @@ import io.epochlog.groups.group.GroupMachine;
 import io.epochlog.groups.group.StaticReplacement;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
 import io.epochlog.groups.partition.CoordinatorOrder;
+import io.epochlog.groups.partition.CoordinatorPartition.TopicCondition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.runtime.order.OrderKey;
@@ -131,10 +132,11 @@ final class ClassicGroupApi {
         submitRequest(
                 request.groupId(),
                 new PendingRequest<HeartbeatResponseData>(
-                        (coordinatorPartition, reply) -> reply.complete(coordinatorPartition.callGroup(
-                                request.groupId(), machine -> runHeartbeat(machine, context, request))),
-                        error -> new HeartbeatResponseData().setErrorCode(replaceLoadError(error, Errors.NONE)),
-                        callback::accept));
+                                (coordinatorPartition, reply) -> reply.complete(coordinatorPartition.callGroup(
+                                        request.groupId(), machine -> runHeartbeat(machine, context, request))),
+                                error -> new HeartbeatResponseData().setErrorCode(replaceLoadError(error, Errors.NONE)),
+                                callback::accept)
+                        .acceptEarlierTopics(TopicCondition.ALWAYS));
     }
 
     void leaveGroup(

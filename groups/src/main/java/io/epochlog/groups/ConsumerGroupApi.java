@@ -6,6 +6,7 @@ import io.epochlog.groups.group.ConsumerHeartbeat;
 import io.epochlog.groups.kafka.KafkaShardFactory;
 import io.epochlog.groups.partition.CoordinatorOrder;
 import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartition.TopicCondition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.runtime.order.OrderKey;
@@ -53,6 +54,11 @@ final class ConsumerGroupApi {
                         .setErrorCode(error.error().code())
                         .setErrorMessage(limitLength(error.message())),
                 callback::accept);
+        if (request.memberEpoch() > 0
+                && request.subscribedTopicNames() == null
+                && request.subscribedTopicRegex() == null) {
+            pending.acceptEarlierTopics(TopicCondition.ALWAYS);
+        }
         String violation = findViolation(context, request);
         if (violation != null) {
             pending.fail(new ApiError(Errors.INVALID_REQUEST, violation));

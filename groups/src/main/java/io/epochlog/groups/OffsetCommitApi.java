@@ -58,6 +58,8 @@ final class OffsetCommitApi {
                                         reply.complete(runCommit(coordinatorPartition, context, request, sender)),
                                 error -> OffsetCommitRequest.getErrorResponse(request, error.error()),
                                 callback::accept)
+                        .acceptEarlierTopics((earlier, current) -> request.topics().stream()
+                                .allMatch(topic -> earlier.hasSameTopic(current, topic.topicId(), topic.name())))
                         .reportLateRequestTo(source));
     }
 

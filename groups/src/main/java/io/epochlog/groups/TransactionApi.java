@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.api.TransactionService;
 import io.epochlog.groups.partition.CoordinatorOrder;
+import io.epochlog.groups.partition.CoordinatorPartition.TopicCondition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.groups.transaction.Transaction;
@@ -313,6 +314,7 @@ final class TransactionApi implements TransactionService {
                         },
                         error -> errorResponse.apply(error.error()),
                         callback)
+                .acceptEarlierTopics(TopicCondition.ALWAYS)
                 .requireConfirmationOfErrors();
     }
 

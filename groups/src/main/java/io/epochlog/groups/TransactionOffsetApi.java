@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import io.epochlog.groups.api.TransactionService;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.partition.CoordinatorPartition;
+import io.epochlog.groups.partition.CoordinatorPartition.TopicCondition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.OffsetsPartition;
 import io.epochlog.groups.partition.PendingRequest;
@@ -85,6 +86,8 @@ final class TransactionOffsetApi {
                                             coordinatorPartition, context, request, owner, sender, mayOutliveAbort)),
                                     error -> TxnOffsetCommitRequest.getErrorResponse(request, error.error()),
                                     client::sendResponse)
+                            .acceptEarlierTopics((earlier, current) -> request.topics().stream()
+                                    .allMatch(topic -> earlier.hasSameTopic(current, topic.topicId(), topic.name())))
                             .reportLateRequestTo(client.getSource()));
                 });
     }
@@ -97,18 +100,20 @@ final class TransactionOffsetApi {
         router.submitToPartition(
                 request.partitionId(),
                 new PendingRequest<TransactionReply>(
-                        (coordinatorPartition, reply) -> {
-                            coordinatorPartition
-                                    .getTransactions()
-                                    .endPendingOffsets(
-                                            new PendingOffsets.Owner(request.producer(), request.transactionNumber()),
-                                            request.committed());
-                            // Only a write proves that no later leader holds offsets of this transaction.
-                            coordinatorPartition.getWriter().requestWrite();
-                            reply.complete(TransactionReply.ENDED);
-                        },
-                        _ -> TransactionReply.RETRY,
-                        callback));
+                                (coordinatorPartition, reply) -> {
+                                    coordinatorPartition
+                                            .getTransactions()
+                                            .endPendingOffsets(
+                                                    new PendingOffsets.Owner(
+                                                            request.producer(), request.transactionNumber()),
+                                                    request.committed());
+                                    // Only a write proves that no later leader holds offsets of this transaction.
+                                    coordinatorPartition.getWriter().requestWrite();
+                                    reply.complete(TransactionReply.ENDED);
+                                },
+                                _ -> TransactionReply.RETRY,
+                                callback)
+                        .acceptEarlierTopics(TopicCondition.ALWAYS));
     }
 
     private static Errors convertStatus(Status status) {

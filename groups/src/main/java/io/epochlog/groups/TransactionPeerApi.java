@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.partition.CoordinatorPartition.TopicCondition;
 import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.groups.transaction.Transaction;
@@ -31,6 +32,7 @@ record TransactionPeerApi(ControllerChannel controller, CoordinatorPartitionRout
                                                 .resolveTransaction(resolve)),
                                         _ -> TransactionReply.RETRY,
                                         callback)
+                                .acceptEarlierTopics(TopicCondition.ALWAYS)
                                 .requireConfirmation());
             case TransactionRequest.End end -> offsets.endTransaction(end, callback);
         }

@@ -137,6 +137,15 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return topicId.equals(Uuid.ZERO_UUID) ? topicsByName.get(name) : topicsById.get(topicId);
     }
 
+    /** Returns whether {@link #findTopic} has the same result in {@code other}, with the same settings and partition states. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasSameTopic(TopicCatalog other, Uuid topicId, String name) {
+        TopicMetadata topic = findTopic(topicId, name);
+        return Objects.equals(topic, other.findTopic(topicId, name))
+                && (topic == null
+                        || findStoredTopic(resolveId(topic.id())) == other.findStoredTopic(resolveId(topic.id())));
+    }
+
     /** Returns 0 for an unknown topic. */
     public int getPartitionCount(String topicName) {
         return topicMetadata(topicName).map(TopicMetadata::partitionCount).orElse(0);

@@ -292,7 +292,7 @@ public final class GroupMachine {
     }
 
     TopicCatalog getTopics() {
-        return context.getTopics();
+        return host.getTopics();
     }
 
     public @Nullable Group findGroup() {

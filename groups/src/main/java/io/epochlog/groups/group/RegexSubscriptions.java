@@ -137,7 +137,7 @@ public final class RegexSubscriptions {
                 subscription.unmatchedNames.remove(name);
                 subscription.matchingNames.remove(name);
             }
-            subscription.addNames(listNames(delta.createdTopicIds(), context.getTopics()));
+            subscription.addNames(listNames(delta.createdTopicIds(), machine.getTopics()));
         }
     }
 
@@ -173,7 +173,7 @@ public final class RegexSubscriptions {
 
     private Subscription createSubscription(String regex) {
         Subscription subscription = new Subscription(RegexMatcher.compileRegex(regex));
-        subscription.addNames(context.getTopics().topicNames());
+        subscription.addNames(machine.getTopics().topicNames());
         return subscription;
     }
 

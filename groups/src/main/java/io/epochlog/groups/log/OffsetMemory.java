@@ -26,7 +26,7 @@ public final class OffsetMemory {
     /** Deletion markers that take less than this never cause the refusal of a member. */
     private static final int DELETION_MARKER_PERCENT = 10;
 
-    /** This many markers take at most about {@link #GROUP_RECORD_BYTES}. */
+    /** This many markers take about {@link #GROUP_RECORD_BYTES}. */
     private static final int SMALL_GROUP_MARKER_COUNT = 8;
 
     /** The records of a group without members, with the longest ID and protocol type. */

@@ -14,8 +14,13 @@ public record DeletionMarker(String groupId, String topicName) {
         topicName = topicName.intern();
     }
 
-    /** Returns the heap that all markers of one group ID or one topic name share. */
-    public static long estimateSharedBytes(String groupIdOrTopicName) {
-        return 140L + (long) Character.BYTES * groupIdOrTopicName.length();
+    /** Returns the heap that all markers of one group share. */
+    public static long estimateGroupBytes(String groupId) {
+        return 140L + (long) Character.BYTES * groupId.length();
+    }
+
+    /** Returns the heap that all markers and hidden offsets of one topic share. */
+    public static long estimateTopicBytes(String topicName) {
+        return 220L + topicName.length();
     }
 }

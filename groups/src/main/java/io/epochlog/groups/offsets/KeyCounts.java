@@ -31,6 +31,13 @@ public final class KeyCounts<K> {
         return countsByKey.keySet().stream();
     }
 
+    public long countElements(Predicate<K> condition) {
+        return countsByKey.entrySet().stream()
+                .filter(entry -> condition.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
     /** Returns those {@code elements} whose key meets {@code condition}. */
     public <E> List<E> selectElements(Predicate<K> condition, Supplier<Stream<E>> elements, Function<E, K> keyGetter) {
         Set<K> keys = streamKeys().filter(condition).collect(Collectors.toSet());

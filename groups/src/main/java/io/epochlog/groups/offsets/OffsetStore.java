@@ -134,6 +134,11 @@ public final class OffsetStore {
         return topicIds.selectElements(condition, this::streamTopics, TopicOffsets::getTopicId);
     }
 
+    /** Returns the size of the result of {@link #selectTopicsById}, and visits no group. */
+    public long countTopicsById(Predicate<Uuid> condition) {
+        return topicIds.countElements(condition);
+    }
+
     /** Like {@link #selectTopicsById}. */
     public List<TopicOffsets> selectTopicsByName(Predicate<String> condition) {
         return topicNames.selectElements(condition, this::streamTopics, TopicOffsets::getTopicName);

@@ -59,12 +59,21 @@ public final class CoordinatorPartition implements GroupHost {
     private final CoordinatorOrder order;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
+    private TopicCatalog topics;
     private @Nullable Timer expiryTimer;
     private boolean closed;
 
     /** A request's work on the group thread. It completes {@code reply}, now or in a later operation, or throws. */
     public interface Operation<T> {
         void run(CoordinatorPartition coordinatorPartition, CompletableFuture<T> reply);
+    }
+
+    /** Decides whether an operation may precede a postponed review of {@link TopicReviews}. */
+    public interface TopicCondition {
+        TopicCondition ALWAYS = (_, _) -> true;
+        TopicCondition NEVER = (_, _) -> false;
+
+        boolean acceptsEarlierTopics(TopicCatalog earlier, TopicCatalog current);
     }
 
     CoordinatorPartition(
@@ -77,6 +86,7 @@ public final class CoordinatorPartition implements GroupHost {
             CoordinatorPartitionTables tables,
             long logSizeBytes) {
         this.thread = thread;
+        this.topics = thread.getTopics();
         this.partitionId = partitionId;
         this.order = new CoordinatorOrder(requestOrder, partitionId.index());
         this.liveRecords = liveRecords;
@@ -115,8 +125,15 @@ public final class CoordinatorPartition implements GroupHost {
     }
 
     /** Runs {@code operation}. At most one callback runs, and none if the coordinator partition is closed first. */
-    <T> void runOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
-        writer.submitOperation(() -> executeOperation(operation, onReply, onError));
+    <T> void runOperation(
+            Operation<T> operation, TopicCondition topicCondition, Consumer<T> onReply, Consumer<ApiError> onError) {
+        writer.submitOperation(() -> {
+            if (!thread.getTopicReviews().hasCurrentTopics(this)
+                    && !topicCondition.acceptsEarlierTopics(topics, thread.getTopics())) {
+                thread.getTopicReviews().reviewPartition(this);
+            }
+            executeOperation(operation, onReply, onError);
+        });
     }
 
     private <T> void executeOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
@@ -142,8 +159,14 @@ public final class CoordinatorPartition implements GroupHost {
         successorOffsets.reviewMarkers(markedGroupIds);
     }
 
+    /** For a change that needs no review. */
+    void setTopics(TopicCatalog nextTopics) {
+        topics = nextTopics;
+    }
+
     /** The offsets of a purged topic need no tombstones: every load drops them too, and compaction does not copy them. */
-    void handleTopicChanges(TopicCatalog.Delta delta) {
+    void handleTopicChanges(TopicCatalog nextTopics, TopicCatalog.Delta delta) {
+        topics = nextTopics;
         reviewTopics();
         if (!delta.deletedTopicIds().isEmpty()) {
             offsets.removeTopics(delta.deletedTopicIds()::contains);
@@ -215,8 +238,9 @@ public final class CoordinatorPartition implements GroupHost {
         return transactions;
     }
 
+    @Override
     public TopicCatalog getTopics() {
-        return thread.getTopics();
+        return topics;
     }
 
     @Override

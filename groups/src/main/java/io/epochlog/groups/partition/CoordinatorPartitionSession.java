@@ -96,6 +96,7 @@ final class CoordinatorPartitionSession {
         thread.postTask(() -> loader.getCoordinatorPartition()
                 .runOperation(
                         request.getOperation(),
+                        request.getTopicCondition(),
                         response -> postIfOpen(() -> sendReply(request, false, () -> request.complete(response))),
                         error -> postIfOpen(() -> sendReply(request, true, () -> request.fail(error)))));
     }

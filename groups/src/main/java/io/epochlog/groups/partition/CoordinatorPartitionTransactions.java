@@ -102,20 +102,20 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     public long sumForcedEpochs(List<PartitionId> partitionIds) {
         long sum = 0;
         for (PartitionId id : partitionIds) {
-            sum += coordinatorPartition.getTopics().getLastLossEpoch(id) + 1L;
+            sum += thread.getTopics().getLastLossEpoch(id) + 1L;
         }
         return sum;
     }
 
     @Override
     public boolean hasTopicLostName(PartitionId id) {
-        Topic topic = coordinatorPartition.getTopics().findStoredTopic(id.topicId());
+        Topic topic = thread.getTopics().findStoredTopic(id.topicId());
         return topic == null || topic.isHidden() || !topic.getClientId().equals(topic.id());
     }
 
     @Override
     public int getLastForcedEpoch() {
-        return coordinatorPartition.getTopics().getLastForcedEpoch(partitionId);
+        return thread.getTopics().getLastForcedEpoch(partitionId);
     }
 
     @Override

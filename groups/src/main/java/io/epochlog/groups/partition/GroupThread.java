@@ -66,13 +66,12 @@ public final class GroupThread implements GroupContext {
     private final RegexMatcher regexMatcher;
     private final SessionClock sessionClock;
     private final StepQueue reviewSteps;
-    private final Metrics.Counter topicReviews;
+    private final TopicReviews topicReviews;
     private final StampTable stamps;
     private long nextRefusalLogMs;
     private long nextErrorLogMs;
     private final Set<CoordinatorPartition> coordinatorPartitions = new LinkedHashSet<>();
     private @Nullable KafkaShardFactory factory;
-    private @Nullable TopicCatalog topics;
 
     private record PostedImage(MetadataImage image, long sequence, long postTimeMs) {}
 
@@ -99,10 +98,7 @@ public final class GroupThread implements GroupContext {
                 Math.toIntExact(settings.maxOffsetBytes() * STAMP_HEAP_PERCENT / 100 / StampTable.ENTRY_HEAP_BYTES));
         this.regexMatcher = new RegexMatcher(loop);
         this.sessionClock = new SessionClock(loop);
-        this.topicReviews = runtime.metrics()
-                .createCounter(
-                        "group_topic_reviews_total",
-                        "Reviews of all groups after a change of the topics. Changes share one while the group thread is behind.");
+        this.topicReviews = new TopicReviews(loop, runtime.metrics(), coordinatorPartitions);
         this.reviewSteps = new StepQueue(loop, REVIEW_WINDOW_SIZE);
         loop.execute(this::loadKafkaClasses);
         startMonitor(
@@ -201,7 +197,7 @@ public final class GroupThread implements GroupContext {
 
     @Override
     public TopicCatalog getTopics() {
-        return Objects.requireNonNull(topics);
+        return topicReviews.getTopics();
     }
 
     @Override
@@ -217,6 +213,10 @@ public final class GroupThread implements GroupContext {
     /** Returns the queue for requests about the transactions that have pending offsets. */
     StepQueue getReviewSteps() {
         return reviewSteps;
+    }
+
+    TopicReviews getTopicReviews() {
+        return topicReviews;
     }
 
     StampTable getStamps() {
@@ -252,6 +252,7 @@ public final class GroupThread implements GroupContext {
 
     void removeCoordinatorPartition(CoordinatorPartition coordinatorPartition) {
         coordinatorPartitions.remove(coordinatorPartition);
+        topicReviews.finishStep(coordinatorPartition);
     }
 
     private void startMonitor(
@@ -263,7 +264,6 @@ public final class GroupThread implements GroupContext {
 
     /** Initializes the library off the state thread, and ahead of a follower's first failover. */
     private void loadKafkaClasses() {
-        topics = new TopicCatalog(MetadataImage.EMPTY);
         factory = new KafkaShardFactory(
                 loop, settings, (topicId, index) -> getTopics().findPreferredLeader(topicId, index));
         factory.createShard(new GroupScheduler(loop, sessionClock, _ -> {}));
@@ -273,23 +273,7 @@ public final class GroupThread implements GroupContext {
         if (posted.sequence() > appliedSequence) {
             PostedImage next = loop.getMonotonicMs() - posted.postTimeMs() >= MAX_IMAGE_WAIT_MS ? postedImage : posted;
             appliedSequence = next.sequence();
-            updateTopics(getTopics().createNext(next.image()));
-        }
-    }
-
-    private void updateTopics(TopicCatalog nextTopics) {
-        TopicCatalog.Delta delta = getTopics().computeDelta(nextTopics);
-        // The delta omits a topic that was both created and deleted since the previous catalog, and the purge of a
-        // hidden one.
-        boolean hasDeletion = nextTopics.getDeletedNames().lastDeletionIndex()
-                        > getTopics().getDeletedNames().lastDeletionIndex()
-                || nextTopics.getHiddenTopicCount() < getTopics().getHiddenTopicCount();
-        boolean becameStable = nextTopics.isStable() && !getTopics().isStable();
-        topics = nextTopics;
-        if (hasDeletion || becameStable || !delta.isEmpty()) {
-            topicReviews.increment();
-            List.copyOf(coordinatorPartitions)
-                    .forEach(coordinatorPartition -> coordinatorPartition.handleTopicChanges(delta));
+            topicReviews.applyImage(next.image());
         }
     }
 }

@@ -16,6 +16,7 @@ public final class PendingRequest<T> {
     private final Function<ApiError, T> errorResponse;
     private final Consumer<T> callback;
     private @Nullable RequestSource source;
+    private CoordinatorPartition.TopicCondition topicCondition = CoordinatorPartition.TopicCondition.NEVER;
     private boolean confirmationRequired;
     private boolean errorConfirmationRequired;
     private boolean finished;
@@ -43,6 +44,16 @@ public final class PendingRequest<T> {
     public PendingRequest<T> reportLateRequestTo(RequestSource requestSource) {
         source = requestSource;
         return this;
+    }
+
+    /** Only for an operation that changes no subscription, and neither reads nor accepts an offset of a topic that has changed. */
+    public PendingRequest<T> acceptEarlierTopics(CoordinatorPartition.TopicCondition condition) {
+        topicCondition = condition;
+        return this;
+    }
+
+    CoordinatorPartition.TopicCondition getTopicCondition() {
+        return topicCondition;
     }
 
     boolean isConfirmationRequired(boolean failed) {

@@ -52,7 +52,7 @@ public final class RestorableOffsets {
         selectHiddenOffsets(topicId ->
                         !topics.resolveId(TopicCatalog.toKafkaUuid(topicId)).equals(topicId))
                 .forEach(this::resolveAlias);
-        for (SavedOffsets saved : selectHiddenOffsets(this::isUndeleted)) {
+        for (SavedOffsets saved : selectHiddenOffsets(topicId -> isUndeleted(topics, topicId))) {
             hiddenOffsets.putValue(saved.key(), null);
             restoreOffsets(
                     saved,
@@ -61,6 +61,13 @@ public final class RestorableOffsets {
         // Deletion evidence: the stable removal of the topic ID.
         selectHiddenOffsets(topics::isPurgeStable).forEach(saved -> hiddenOffsets.putValue(saved.key(), null));
         coordinatorPartition.getTransactions().getPendingOffsets().renameTopics(topics);
+    }
+
+    /** Returns how many pairs of group and topic a review of {@code nextTopics} would hide, restore or remove. */
+    long countAffectedEntries(TopicCatalog nextTopics) {
+        return coordinatorPartition.getOffsets().countTopicsById(nextTopics::isTopicDeleted)
+                + hiddenTopicIds.countElements(
+                        topicId -> isUndeleted(nextTopics, topicId) || nextTopics.isPurgeStable(topicId));
     }
 
     /** Applies an offset of a committed transaction, which, like its topic, can have been deleted since it arrived. */
@@ -201,8 +208,7 @@ public final class RestorableOffsets {
                 saved -> saved.key().topicId());
     }
 
-    private boolean isUndeleted(UUID topicId) {
-        TopicCatalog topics = coordinatorPartition.getTopics();
+    private static boolean isUndeleted(TopicCatalog topics, UUID topicId) {
         Topic topic = topics.findStoredTopic(topicId);
         return topic != null && !topic.isHidden() && !topics.isUndeletionUnstable(topic);
     }

@@ -316,12 +316,12 @@ public final class SuccessorOffsets {
 
     private void addMarker(DeletionMarker marker) {
         Set<String> topicNames = markedNamesByGroupId.computeIfAbsent(marker.groupId(), groupId -> {
-            markers.addSharedBytes(DeletionMarker.estimateSharedBytes(groupId));
+            markers.addSharedBytes(DeletionMarker.estimateGroupBytes(groupId));
             return new TreeSet<>();
         });
         if (topicNames.add(marker.topicName())) {
             if (markedNames.addKey(marker.topicName())) {
-                markers.addSharedBytes(DeletionMarker.estimateSharedBytes(marker.topicName()));
+                markers.addSharedBytes(DeletionMarker.estimateTopicBytes(marker.topicName()));
             }
             if (markers.findValue(marker) == null) {
                 unstoredMarkers.add(marker);
@@ -334,11 +334,11 @@ public final class SuccessorOffsets {
         topicNames.remove(marker.topicName());
         unstoredMarkers.remove(marker);
         if (markedNames.removeKey(marker.topicName())) {
-            markers.addSharedBytes(-DeletionMarker.estimateSharedBytes(marker.topicName()));
+            markers.addSharedBytes(-DeletionMarker.estimateTopicBytes(marker.topicName()));
         }
         if (topicNames.isEmpty()) {
             markedNamesByGroupId.remove(marker.groupId());
-            markers.addSharedBytes(-DeletionMarker.estimateSharedBytes(marker.groupId()));
+            markers.addSharedBytes(-DeletionMarker.estimateGroupBytes(marker.groupId()));
         }
         if (markers.findValue(marker) != null) {
             markers.putValue(marker, null);
