@@ -10,6 +10,7 @@ import io.epochlog.groups.api.TransactionService;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
@@ -181,6 +182,11 @@ public final class CoordinatorFixture {
         simulation.runForMs(1_000);
         image = stableImage.applyRecords(image.getIndex() + 1, List.of());
         restartBroker();
+    }
+
+    /** Continues with the same metadata in generation 1, as after {@code cluster recover}. */
+    void beginGeneration() {
+        image = image.applyRecords(Generations.getFirstIndex(1), List.of());
     }
 
     public List<DeletedOffset> listDeletedOffsets(String groupId) {

@@ -122,6 +122,31 @@ class MarkerSenderTest {
         assertThat(completedProducerIds).isEmpty();
     }
 
+    @Test
+    void partitionThatRecoveryLostNeedsNoMarkerOnceImageIsCurrent() {
+        acceptMarkers(_ -> false);
+        sendMarkers(0, 1, PARTITION_COUNT + 1, PARTITION_COUNT + 2);
+        sendMarkers(1, 2, PARTITION_COUNT + 2, PARTITION_COUNT + 3);
+        runBothSimulations();
+        fixture.beginGeneration();
+        fixture.controllerAvailable = false;
+        runBothSimulations();
+        assertThat(completedProducerIds).isEmpty();
+
+        fixture.unappliedRecords.addAll(CoordinatorFixture.describeTopic(topicId, "events", PARTITION_COUNT + 2));
+        fixture.controllerAvailable = true;
+        runBothSimulations();
+        assertThat(completedProducerIds).containsExactly(1L);
+    }
+
+    /** The fixture's simulation runs the controller. */
+    private void runBothSimulations() {
+        for (int count = 0; count < 30; count++) {
+            simulation.runForMs(100);
+            fixture.simulation.runForMs(100);
+        }
+    }
+
     private void acceptMarkers(Predicate<TransactionRequest> condition) {
         setHandler((request, callback) -> runtime.loop()
                 .scheduleMs(

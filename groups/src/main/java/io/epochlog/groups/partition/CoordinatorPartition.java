@@ -159,6 +159,11 @@ public final class CoordinatorPartition implements GroupHost {
         successorOffsets.reviewMarkers(markedGroupIds);
     }
 
+    /** Returns how many groups with members, and pairs of group and topic, a review of {@code nextTopics} would visit. */
+    long countReviewedEntries(TopicCatalog nextTopics) {
+        return activeGroups.getGroupIds().size() + restorableOffsets.countAffectedEntries(nextTopics);
+    }
+
     /** For a change that needs no review. */
     void setTopics(TopicCatalog nextTopics) {
         topics = nextTopics;

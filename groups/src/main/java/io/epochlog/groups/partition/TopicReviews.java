@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Takes each coordinator partition to the current topics. Its review of a change is atomic. If that changes many groups' offsets, it
+ * Takes each coordinator partition to the current topics. Its review of a change is atomic. If that visits many groups, it
  * waits until the previous such review is committed, and the partition meanwhile keeps its earlier topics, like one whose broker is
  * behind. A request that could tell the difference runs the review first. Confined to the group thread.
  */
@@ -55,7 +55,7 @@ final class TopicReviews {
             return;
         }
         for (CoordinatorPartition partition : currentPartitions) {
-            if (partition.getRestorableOffsets().countAffectedEntries(topics) <= MAX_IMMEDIATE_ENTRY_COUNT) {
+            if (partition.countReviewedEntries(topics) <= MAX_IMMEDIATE_ENTRY_COUNT) {
                 reviewCounter.increment();
                 partition.handleTopicChanges(topics, delta);
             } else {

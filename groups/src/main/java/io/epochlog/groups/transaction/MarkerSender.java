@@ -4,6 +4,7 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
+import io.epochlog.replication.common.MetadataRefresher;
 import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
@@ -42,6 +43,7 @@ public final class MarkerSender {
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final TransactionChannel channel;
+    private final MetadataRefresher refresher;
     private final StepQueue distributionSteps;
     private final Map<Integer, StepQueue> stepsByBrokerId = new HashMap<>();
     private final Map<PartitionId, PartitionMarkers> markersByPartitionId = new HashMap<>();
@@ -52,6 +54,7 @@ public final class MarkerSender {
         this.controller = controller;
         this.channel = channel;
         loop = runtime.loop();
+        refresher = new MetadataRefresher(controller);
         distributionSteps = new StepQueue(loop, StepQueue.NO_WINDOW);
         runtime.metrics()
                 .registerGauge(
@@ -89,6 +92,12 @@ public final class MarkerSender {
     private boolean isDeletionStable(PartitionId partitionId) {
         MetadataImage image = controller.getImage();
         return image.getHistory().isStable() && image.isTopicDeleted(partitionId.topicId());
+    }
+
+    /** A recovery of the metadata loses a creation that was not stable, and leaves no evidence of a deletion. */
+    private boolean mayBeLostByRecovery(PartitionId partitionId) {
+        MetadataImage image = controller.getImage();
+        return image.getGeneration() > 0 && image.getHistory().isStable() && image.findPartition(partitionId) == null;
     }
 
     private final class Decision {
@@ -157,8 +166,19 @@ public final class MarkerSender {
         }
 
         private void handleReply(Decision decision, TransactionReply reply) {
+            boolean ended = reply.status() == TransactionReply.Status.ENDED;
+            if (!ended && mayBeLostByRecovery(partitionId)) {
+                // Only a current image shows that the partition is not merely newer than it.
+                refresher.refreshMetadata(
+                        imageCurrent -> finishAttempt(decision, imageCurrent && mayBeLostByRecovery(partitionId)));
+            } else {
+                finishAttempt(decision, ended);
+            }
+        }
+
+        private void finishAttempt(Decision decision, boolean ended) {
             unansweredCount--;
-            if (reply.status() == TransactionReply.Status.ENDED) {
+            if (ended) {
                 finishDecision(decision);
             } else {
                 refusedDecisions.add(decision);
