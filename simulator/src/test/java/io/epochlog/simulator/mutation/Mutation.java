@@ -132,7 +132,7 @@ enum Mutation {
     R17_UNDELETION_MOVES_OFFSETS_WHILE_UNSTABLE(
             "in an undeleted topic",
             Patch.overrideResult("groups.common.TopicCatalog#<init> -> isUndeletionUnstable", false),
-            Patch.overrideResult("groups.partition.RestorableOffsets#reviewTopics -> isUndeletionUnstable", false)),
+            Patch.overrideResult("groups.partition.RestorableOffsets#isUndeleted -> isUndeletionUnstable", false)),
     R17_UNDELETION_LACKS_OFFSETS_AFTER_UNSTABLE_PURGE(
             "in an undeleted topic",
             Patch.overrideResult("groups.common.TopicCatalog#isPurgeStable -> isStable", true)),
