@@ -139,4 +139,9 @@ ROWS = {
         {"down": DOWNTIME_SECONDS, "restart": 35},
         create_outage(is_first_group_coordinator, stop_process),
     ),
+    "kill-coordinator": Row(
+        "the first group's coordinator is killed",
+        {"down": DOWNTIME_SECONDS, "restart": 45},
+        create_outage(is_first_group_coordinator, kill_process),
+    ),
 }
