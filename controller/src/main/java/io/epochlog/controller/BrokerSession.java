@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 final class BrokerSession {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerSession.class);
 
-    /** Bounds what is queued for a broker that has stopped reading. */
-    private static final int MAX_PUSH_BYTES_PER_HEARTBEAT = 4 << 20;
+    /** Bounds the metadata that the answer to a heartbeat can queue behind. A broker's failure takes about 70 KB. */
+    private static final int MAX_UNCONFIRMED_PUSH_BYTES = 256 << 10;
 
     private final ActiveController controller;
     private final DeltaLog deltaLog;
@@ -50,7 +50,10 @@ final class BrokerSession {
     private @Nullable BrokerIncarnation identity;
 
     private long pushedIndex;
-    private long pushedBytes;
+
+    /** The index that the broker's last heartbeat reported. */
+    private long receivedIndex;
+
     private boolean incompatibilityLogged;
 
     BrokerSession(ActiveController controller, DeltaLog deltaLog, PeerConnection connection, long activationIndex) {
@@ -128,19 +131,24 @@ final class BrokerSession {
         connection.sendMessage(ControllerMessage.CODEC, message);
     }
 
-    /** Sends the deltas that the broker may lack. If they are too many, its metadata source supplies them. Returns their size. */
+    /** Sends the deltas that the broker may lack. If they are too many, or the link is congested, its metadata source supplies them. Returns their size. */
     long pushDeltas() {
-        if (identity == null || pushedIndex == 0 || pushedBytes >= MAX_PUSH_BYTES_PER_HEARTBEAT) {
+        if (identity == null
+                || pushedIndex == 0
+                || isLinkCongested()
+                || deltaLog.countBytesAfter(receivedIndex) > MAX_UNCONFIRMED_PUSH_BYTES) {
             return 0;
         }
-        long previousBytes = pushedBytes;
         List<ControllerMessage.Delta> deltas = deltaLog.listDeltasAfter(pushedIndex);
-        if (!deltas.isEmpty()) {
-            pushedIndex = deltas.getLast().index();
-            deltas.forEach(delta -> pushedBytes += delta.records().remaining());
-            sendMessage(new ControllerMessage.Deltas(deltas));
+        if (deltas.isEmpty()) {
+            return 0;
         }
-        return pushedBytes - previousBytes;
+        pushedIndex = deltas.getLast().index();
+        return connection.sendMessage(ControllerMessage.CODEC, new ControllerMessage.Deltas(deltas));
+    }
+
+    boolean isLinkCongested() {
+        return controller.getDetector().isLinkCongested();
     }
 
     /** Refuses a broker of another cluster or an old release, and does not serve one that has seen newer metadata (R13). */
@@ -198,8 +206,9 @@ final class BrokerSession {
         boolean firstHeartbeat = !sender.equals(identity);
         identity = sender;
         pushedIndex = Math.max(pushedIndex, heartbeat.imageIndex());
-        pushedBytes = 0;
+        receivedIndex = heartbeat.imageIndex();
         controller.getDetector().recordHeartbeat(broker, heartbeat.getStoresByShard(), heartbeat.walStallMs());
+        controller.getDetector().recordSendTime(broker, heartbeat.sentMs());
         controller.getHiddenData().recordSpace(sender, heartbeat.lowSpaceShardIndexes(), heartbeat.tieredHiddenIds());
         if (firstHeartbeat) {
             controller.getUpgrade().recordProtocolVersion(sender, connection.getProtocolVersion());

@@ -34,6 +34,9 @@ final class ControlService {
     private static final int IDLE_SESSION_TIMEOUTS = 10;
     private static final int MAX_PUSH_BYTES_PER_DELTA = 4 << 20;
 
+    /** Limits pushes to 40 MB/s in the long run, however many deltas there are. */
+    private static final int PUSH_BYTES_PER_MS = 40_000;
+
     private final ControllerSettings settings;
     private final DeltaLog deltaLog;
     private final BrokerReports reports;
@@ -42,6 +45,7 @@ final class ControlService {
     private @Nullable Function<PeerConnection, BrokerSession> sessionFactory;
     private @Nullable String inactiveReason;
     private long remainingQueryTicks;
+    private long pushBudgetBytes = MAX_PUSH_BYTES_PER_DELTA;
     private Map<Integer, Endpoint> controllerEndpoints = Map.of();
 
     /** {@code reportListener} gets each report with its broker ID, and returns whether its broker may be served. */
@@ -128,12 +132,9 @@ final class ControlService {
     }
 
     private void pushDeltas(IntPredicate isRecipient) {
-        long pushedBytes = 0;
         for (Link link : links) {
-            if (link.session != null
-                    && pushedBytes < MAX_PUSH_BYTES_PER_DELTA
-                    && isRecipient.test(link.connection.getRemoteNodeId())) {
-                pushedBytes += link.session.pushDeltas();
+            if (link.session != null && pushBudgetBytes > 0 && isRecipient.test(link.connection.getRemoteNodeId())) {
+                pushBudgetBytes -= link.session.pushDeltas();
             }
         }
     }
@@ -156,6 +157,8 @@ final class ControlService {
     void runTick() {
         remainingQueryTicks--;
         ControllerSettings.FailureDetection detection = settings.failureDetection();
+        pushBudgetBytes =
+                Math.min(MAX_PUSH_BYTES_PER_DELTA, pushBudgetBytes + PUSH_BYTES_PER_MS * detection.tickIntervalMs());
         long maxIdleTicks = IDLE_SESSION_TIMEOUTS * detection.sessionTimeoutMs() / detection.tickIntervalMs();
         for (Iterator<Link> iterator = links.iterator(); iterator.hasNext(); ) {
             Link link = iterator.next();
@@ -247,7 +250,8 @@ final class ControlService {
             links.remove(this);
             reports.removeReport(connection);
             if (session != null) {
-                announceElections(session.findLiveIdentity());
+                // On a congested link most closes are timeouts, and each announcement would go to every broker.
+                announceElections(session.isLinkCongested() ? null : session.findLiveIdentity());
                 session.handleClose();
             }
         }

@@ -180,6 +180,12 @@ public final class ControllerNode {
                         .filter(broker -> broker.live() && broker.shedding())
                         .count());
         metrics.registerGauge(
+                "controller_heartbeat_delay_milliseconds",
+                "The recent delay that the heartbeats of many brokers have had; 0 unless the link is congested.",
+                () -> activeController == null
+                        ? 0
+                        : activeController.getDetector().getCongestionDelayMs());
+        metrics.registerGauge(
                 "controller_offline_partitions",
                 "Partitions without a leader.",
                 () -> state.getPartitionIndex().leaderless().size());
@@ -189,7 +195,8 @@ public final class ControllerNode {
         controlService.runTick();
 
         if (activeController != null) {
-            reachability.runTick(log.getControllerEndpoints());
+            reachability.runTick(
+                    log.getControllerEndpoints(), activeController.getDetector().isLinkCongested());
         }
         controlService.setControllerEndpoints(log.getControllerEndpoints());
         if (activeController == null) {

@@ -59,6 +59,9 @@ public final class ControllerClient implements ControllerChannel {
     /** A burst of requests raises the batching delay of a quiet broker by less. */
     private static final long BUSY_DELAY_MS = 5;
 
+    /** Above this size only every second heartbeat is sent, which halves the active controller's packets at rest. */
+    private static final int MAX_BROKERS_AT_FULL_HEARTBEAT_RATE = 256;
+
     private final NodeRuntime runtime;
     private final Map<Integer, Endpoint> controllers;
     private final BrokerProfile profile;
@@ -75,6 +78,7 @@ public final class ControllerClient implements ControllerChannel {
     private final LogStartWaiters logStartWaiters;
     private final PendingRequests requests;
     private final NewConnectionIndex newConnectionIndex = new NewConnectionIndex();
+    private final ProposalWindow proposalWindow = new ProposalWindow();
     private final ElectionWaiters electionWaiters;
     private final List<Consumer<MetadataUpdate>> metadataListeners = new ArrayList<>();
     private final List<ShardChannel> shardChannels = new ArrayList<>();
@@ -84,6 +88,7 @@ public final class ControllerClient implements ControllerChannel {
     private Consumer<MetadataUpdate> decoderListener = _ -> {};
     private Runnable recoveryListener = () -> {};
     private int sequence;
+    private long tickCount;
     private boolean draining;
     private boolean wasRegistered;
     private @Nullable Attempt attempt;
@@ -225,7 +230,10 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public void sendProposals(List<PartitionProposal> proposals) {
-        if (identity != null && !proposals.isEmpty()) {
+        if (identity != null
+                && !proposals.isEmpty()
+                && proposalWindow.tryAddProposals(
+                        proposals.size(), runtime.loop().getMonotonicMs())) {
             links.sendToActive(new BrokerMessage.Propose(identity.incarnation(), proposals));
         }
     }
@@ -374,9 +382,11 @@ public final class ControllerClient implements ControllerChannel {
         if (links.getActiveId() < 0) {
             postState(null);
         }
-        sendRegistrationOrHeartbeat();
+        if (isHeartbeatDue()) {
+            sendRegistrationOrHeartbeat();
+        }
         if (fetcher != null) {
-            fetcher.runTick(links.getActiveId());
+            fetcher.runTick(links.getActiveId(), links.getRoundTripTicks());
         }
         long nowMs = runtime.loop().getMonotonicMs();
         newConnectionIndex.updateIndex(getImage().getIndex(), nowMs);
@@ -389,6 +399,13 @@ public final class ControllerClient implements ControllerChannel {
                     WARNING_INTERVAL_MS,
                     describeDelay());
         }
+    }
+
+    /** Timeouts count from the last heartbeat, and a stall is reported at the full rate, so no failure is detected later. */
+    private boolean isHeartbeatDue() {
+        return (++tickCount + runtime.nodeId()) % 2 == 0
+                || getImage().getBrokers().size() <= MAX_BROKERS_AT_FULL_HEARTBEAT_RATE
+                || diskStatus.getAppendStallMs() > 2 * settings.heartbeatIntervalMs();
     }
 
     private void sendRegistrationOrHeartbeat() {
@@ -435,6 +452,7 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     private void resumeSession() {
+        proposalWindow.removeSentBefore(Long.MAX_VALUE);
         sendRegistrationOrHeartbeat();
         if (registration != null) {
             requests.listUnanswered().forEach(this::transmitRequest);
@@ -461,7 +479,7 @@ public final class ControllerClient implements ControllerChannel {
         if (fetcher == null) {
             replica.raiseMinimumIndex(registered.imageIndex());
             fetcher = new MetadataFetcher(runtime, controllers, settings, replica, decoder, registered.clusterId());
-            fetcher.runTick(links.getActiveId());
+            fetcher.runTick(links.getActiveId(), links.getRoundTripTicks());
         }
         fetcher.raiseTargetIndex(registered.imageIndex());
         resumeSession();
@@ -497,6 +515,8 @@ public final class ControllerClient implements ControllerChannel {
 
     private void handleAck(ControllerMessage.HeartbeatAck ack) {
         updateControllerClock(ack);
+        links.recordRoundTrip((runtime.loop().getMonotonicMs() - ack.sentMs()) / settings.heartbeatIntervalMs());
+        proposalWindow.removeSentBefore(ack.sentMs());
         if (ack.retentionTime() != null) {
             retentionTimeListener.accept(ack.retentionTime());
         }

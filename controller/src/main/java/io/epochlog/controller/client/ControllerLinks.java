@@ -4,6 +4,7 @@ import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.controller.protocol.MetadataReport;
 import io.epochlog.metadata.Generations;
+import io.epochlog.runtime.RecentPeak;
 import io.epochlog.runtime.network.CloseReason;
 import io.epochlog.runtime.network.Endpoint;
 import io.epochlog.runtime.network.PeerConnection;
@@ -28,8 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class ControllerLinks {
     private static final int TICKS_PER_PING = 3;
 
+    /** A new connection needs three round trips for its first answer. */
+    private static final int ROUND_TRIPS_PER_TIMEOUT = 5;
+
+    private static final int MAX_TIMEOUT_FACTOR = 4;
+    private static final int ROUND_TRIP_WINDOW_TIMEOUTS = 5;
+
     private final PeerNetwork network;
     private final long timeoutTicks;
+    private final RecentPeak roundTripTicks;
     private final Listener listener;
     private final List<Link> links = new ArrayList<>();
 
@@ -46,6 +54,7 @@ final class ControllerLinks {
         this.network = network;
         this.timeoutTicks =
                 Math.max(2 * TICKS_PER_PING, settings.controllerTimeoutMs() / settings.heartbeatIntervalMs());
+        roundTripTicks = new RecentPeak(ROUND_TRIP_WINDOW_TIMEOUTS * timeoutTicks);
         this.listener = listener;
 
         endpoints = new TreeMap<>(controllers);
@@ -105,15 +114,31 @@ final class ControllerLinks {
         }
     }
 
+    void recordRoundTrip(long durationTicks) {
+        roundTripTicks.recordSample(durationTicks, tickCount);
+    }
+
+    /** Returns the longest recent round trip to a controller, which is 0 on a healthy network. */
+    long getRoundTripTicks() {
+        return roundTripTicks.getPeak(tickCount);
+    }
+
     void runTick() {
-        boolean pingDue = tickCount++ % TICKS_PER_PING == 0 || activeLink == null;
+        boolean pingDue = tickCount++ % TICKS_PER_PING == 0;
+        // Replacing a connection that is only slow would stop the heartbeats for several more round trips.
+        long maxSilentTicks = Math.clamp(
+                ROUND_TRIPS_PER_TIMEOUT * getRoundTripTicks(), timeoutTicks, MAX_TIMEOUT_FACTOR * timeoutTicks);
         for (Link link : links) {
-            if (link.connection != null && ++link.silentTicks > timeoutTicks) {
+            if (link.connection != null && ++link.silentTicks > maxSilentTicks) {
                 link.connection.close();
                 link.handleClose(CloseReason.CLOSED);
             }
-            // Heartbeats keep the link to the active controller open.
-            if (pingDue && (!link.equals(activeLink) || link.silentTicks > 1)) {
+            // Heartbeats keep the link to the active controller open. A controller announces its activation, but needs
+            // current reports for it.
+            if ((pingDue && (!link.equals(activeLink) || link.silentTicks > 2))
+                    || (activeLink == null
+                            && (link.connection == null
+                                    || !listener.createReport().equals(link.sentReport)))) {
                 link.sendPing();
             }
         }
@@ -206,6 +231,7 @@ final class ControllerLinks {
         public void handleMessage(ByteBuffer bytes) {
             ControllerMessage message =
                     Objects.requireNonNull(connection).decodeMessage(ControllerMessage.CODEC, bytes);
+            recordRoundTrip(Math.max(0, silentTicks - TICKS_PER_PING));
             silentTicks = 0;
             hasAnswered = true;
             if (message instanceof ControllerMessage.Status newStatus) {

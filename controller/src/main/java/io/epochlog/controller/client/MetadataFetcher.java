@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class MetadataFetcher implements PeerListener {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataFetcher.class);
     private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+    private static final int MAX_ROUND_TRIP_TIMEOUTS = 6;
 
     private final NodeRuntime runtime;
     /** A view that gains the controllers that are added to the quorum. */
@@ -74,12 +75,17 @@ final class MetadataFetcher implements PeerListener {
         targetIndex = Math.max(targetIndex, index);
     }
 
-    void runTick(int newActiveId) {
+    /** {@code roundTripTicks} extends the timeout: on a congested link, asking another source would only add traffic. */
+    void runTick(int newActiveId, long roundTripTicks) {
         boolean lagging = replica.getReceivedIndex() < targetIndex;
         if (!lagging) {
             stalledTicks = 0;
             timeoutDoublings = 0;
-        } else if (connection != null && !decoding && ++stalledTicks > timeoutTicks << timeoutDoublings) {
+        } else if (connection != null
+                && !decoding
+                && ++stalledTicks
+                        > (timeoutTicks << timeoutDoublings)
+                                + Math.min(MAX_ROUND_TRIP_TIMEOUTS * timeoutTicks, 2 * roundTripTicks)) {
             // The timeout doubles after each round of sources, so that a snapshot completes on a congested network.
             if (attemptCount % controllers.size() == 0) {
                 timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);

@@ -10,6 +10,7 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.ActiveClock;
+import io.epochlog.runtime.RecentPeak;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.BitSet;
 import java.util.Collection;
@@ -32,6 +33,13 @@ public final class FailureDetector {
     private static final long NEVER_MS = Long.MIN_VALUE / 2;
     private static final long FIRST_PROBE_RETRY_MS = 2;
 
+    /** Retransmissions back off exponentially, so the longest delay on a congested link is several times the common one. */
+    private static final int CONGESTION_DELAY_FACTOR = 4;
+
+    private static final int MAX_CONGESTION_TIMEOUTS = 8;
+    private static final long FAILURE_HISTORY_MS = 60_000;
+    private static final int MAX_REVIVAL_DOUBLINGS = 4;
+
     private final NodeRuntime runtime;
     private final ControllerSettings.FailureDetection settings;
     private final Supplier<ControllerState> committedState;
@@ -39,6 +47,7 @@ public final class FailureDetector {
     private final Runnable onChange;
     private final Map<Integer, Health> healthByBroker = new HashMap<>();
     private final ActiveClock clock;
+    private final CongestionMonitor congestion;
 
     /** The reading of {@link #clock} at the last tick. */
     private long observedMs;
@@ -59,11 +68,21 @@ public final class FailureDetector {
         this.exits = exits;
         this.onChange = onChange;
         clock = new ActiveClock(runtime.loop(), settings.tickIntervalMs());
+        congestion = new CongestionMonitor(settings.sessionTimeoutMs());
         graceEndMs = settings.graceMs();
     }
 
     public long getObservedMs() {
         return observedMs;
+    }
+
+    /** Returns the delay that the heartbeats of many brokers have recently had, or 0. */
+    public long getCongestionDelayMs() {
+        return congestion.getSharedDelayMs();
+    }
+
+    public boolean isLinkCongested() {
+        return getCongestionDelayMs() > 0;
     }
 
     public void close() {
@@ -88,7 +107,8 @@ public final class FailureDetector {
                 liveCount++;
                 suspectCount += isFailing(health) ? 1 : 0;
             }
-            long probeIntervalMs = settings.sessionTimeoutMs() / 4;
+            // Each probe opens a connection, and on a congested link most brokers would get one.
+            long probeIntervalMs = settings.sessionTimeoutMs() / 4 + getCongestionGraceMs();
             // A recovered registration has no process ID, so a running process would pass as its successor.
             if (!health.probing
                     && !Generations.isRecoveredIncarnation(health.incarnation)
@@ -96,6 +116,7 @@ public final class FailureDetector {
                 probeBroker(broker, health, settings.tickIntervalMs());
             }
         }
+        congestion.runTick(liveCount, observedMs);
         if (suspectCount >= 2 && suspectCount * 4 > liveCount) {
             extendGrace();
         }
@@ -137,6 +158,14 @@ public final class FailureDetector {
                         shardIndex, store.walPosition(), BinaryOperator.maxBy(WalPosition::compareTo));
             }
         });
+    }
+
+    /** Follows {@link #recordHeartbeat}. {@code sentMs} is on the broker's monotonic clock. */
+    public void recordSendTime(BrokerState broker, long sentMs) {
+        Health health = findHealth(broker);
+        if (health != null) {
+            congestion.recordHeartbeat(broker.identity().brokerId(), health.delayBaseline, sentMs, observedMs);
+        }
     }
 
     /** R10: a stalled broker keeps sending heartbeats, and its confirmation must expire before it fails. */
@@ -187,6 +216,25 @@ public final class FailureDetector {
         }
     }
 
+    /** A leader has proposed to remove the broker from an ISR. That is evidence of a failure that does not depend on this controller's link. */
+    public void recordIsrRemoval(BrokerIncarnation identity) {
+        Health health = healthByBroker.get(identity.brokerId());
+        if (health != null && health.incarnation == identity.incarnation()) {
+            health.lastIsrRemovalMs = observedMs;
+        }
+    }
+
+    /** Each failure and revival changes all ISRs of the broker, so each further failure within a minute doubles its revival delay. */
+    public void recordFailure(BrokerState broker) {
+        Health health = findHealth(broker);
+        if (health != null) {
+            health.revivalDoublings = observedMs - health.lastFailureMs < FAILURE_HISTORY_MS
+                    ? Math.min(MAX_REVIVAL_DOUBLINGS, health.revivalDoublings + 1)
+                    : 0;
+            health.lastFailureMs = observedMs;
+        }
+    }
+
     /** Returns why {@code broker.live()} is to be inverted, or null if it is right. */
     public @Nullable String findChange(BrokerState broker) {
         Health health = findHealth(broker);
@@ -194,7 +242,7 @@ public final class FailureDetector {
             return null;
         }
         if (!broker.live()) {
-            return isHealthyFor(broker.identity().brokerId(), settings.revivalMs())
+            return isHealthyFor(broker.identity().brokerId(), settings.revivalMs() << health.revivalDoublings)
                     ? "its heartbeats have resumed"
                     : null;
         }
@@ -203,7 +251,9 @@ public final class FailureDetector {
             return "it is stopping";
         } else if (health.ended && !mayAnswerAsLeader(broker)) {
             return "its process has ended";
-        } else if (observedMs - health.lastHeardMs > settings.sessionTimeoutMs() + graceMs) {
+        } else if (observedMs - health.lastHeardMs
+                > settings.sessionTimeoutMs()
+                        + Math.max(graceMs, isMissedByLeader(health) ? 0 : getCongestionGraceMs())) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
         } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs && !mayAnswerAsLeader(broker)) {
             return "it has been unable to append for " + health.walStallMs + " ms";
@@ -277,6 +327,16 @@ public final class FailureDetector {
         return health == null ? Map.of() : health.walPositions;
     }
 
+    private long getCongestionGraceMs() {
+        return Math.min(
+                CONGESTION_DELAY_FACTOR * getCongestionDelayMs(),
+                MAX_CONGESTION_TIMEOUTS * settings.sessionTimeoutMs());
+    }
+
+    private static boolean isMissedByLeader(Health health) {
+        return health.lastIsrRemovalMs > health.lastHeardMs;
+    }
+
     private boolean isFailing(Health health) {
         return health.ended || health.stopping || isSilent(health) || isStalling(health);
     }
@@ -329,11 +389,15 @@ public final class FailureDetector {
         private final long incarnation;
         private final Map<Integer, WalPosition> walPositions = new TreeMap<>();
         private final BitSet fullShards = new BitSet();
+        private final RecentPeak delayBaseline = CongestionMonitor.createBaseline();
         private long lastHeardMs;
         private long lastConfirmedMs;
         private long healthySinceMs;
         private long lastProbeMs = NEVER_MS;
         private long lastHandOverMs = NEVER_MS;
+        private long lastIsrRemovalMs = NEVER_MS;
+        private long lastFailureMs = NEVER_MS;
+        private int revivalDoublings;
         private long heartbeatCount;
         private long walStallMs;
 

@@ -166,6 +166,9 @@ public final class BrokerMembership {
                     .getLoad(brokerId)
                     .partitions()
                     .size();
+            if (broker.live()) {
+                detector.recordFailure(broker);
+            }
             recordWalPositions(batch, broker);
             exits.replicateEvidence(batch, brokerId);
             batch.changeImage(new MetadataRecord.PutBroker(broker.withLive(!broker.live())));

@@ -93,6 +93,11 @@ public final class ProposalHandler {
                     boolean valid = fromLeader && isValidIsrChange(batch.getImage(), partition, sender, change);
                     settleProposal(batch, partitionId, valid, change.isr(), null);
                     metrics.isrChanges.add(valid ? 1 : 0);
+                    if (valid) {
+                        partition.isr().stream()
+                                .filter(member -> !change.isr().contains(member))
+                                .forEach(detector::recordIsrRemoval);
+                    }
                 }
             }
             case PartitionProposal.ReportPosition report -> recoveries.handleReport(batch, sender, report);

@@ -6,7 +6,9 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.MetadataRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -17,6 +19,11 @@ public final class DeltaLog {
     private final long retainedBytes;
     private final NavigableMap<Long, ControllerMessage.Delta> deltasByPreviousIndex = new TreeMap<>();
     private long totalBytes;
+
+    /** The bytes of all deltas so far, and that count before each retained delta. */
+    private long appendedBytes;
+
+    private final Map<Long, Long> positionsByPreviousIndex = new HashMap<>();
 
     public DeltaLog(long retainedBytes) {
         this.retainedBytes = retainedBytes;
@@ -33,20 +40,31 @@ public final class DeltaLog {
                         image.getIndex(),
                         bytes,
                         previousImage.getHistory().getActivationId()));
+        positionsByPreviousIndex.put(previousIndex, appendedBytes);
+        appendedBytes += bytes.remaining();
         totalBytes += bytes.remaining();
         while (totalBytes > retainedBytes && deltasByPreviousIndex.size() > 1) {
-            totalBytes -=
-                    deltasByPreviousIndex.pollFirstEntry().getValue().records().remaining();
+            ControllerMessage.Delta oldest =
+                    deltasByPreviousIndex.pollFirstEntry().getValue();
+            positionsByPreviousIndex.remove(oldest.previousIndex());
+            totalBytes -= oldest.records().remaining();
         }
     }
 
     public void clearDeltas() {
         deltasByPreviousIndex.clear();
+        positionsByPreviousIndex.clear();
         totalBytes = 0;
     }
 
     public int getLatestDeltaBytes() {
         return deltasByPreviousIndex.lastEntry().getValue().records().remaining();
+    }
+
+    /** Returns the size of all deltas that follow {@code imageIndex}, or {@code Long.MAX_VALUE} if none is retained. */
+    public long countBytesAfter(long imageIndex) {
+        Long position = positionsByPreviousIndex.get(imageIndex);
+        return position == null ? Long.MAX_VALUE : appendedBytes - position;
     }
 
     boolean hasDeltaAfter(long imageIndex) {

@@ -33,6 +33,17 @@ public final class MetadataService {
 
     private static final long PAUSE_MS = 1;
 
+    /**
+     * With more than {@link #MAX_UNPACED_SUBSCRIBERS} subscribers, each waits between two answers, so that frequent changes share
+     * messages and their total stays below this rate. A change after a quiet period, and a backlog, are sent at once.
+     */
+    private static final int ANSWERS_PER_MS = 5;
+
+    private static final int MAX_UNPACED_SUBSCRIBERS = 32;
+
+    /** Well below the time after which a broker replaces a source that lags. */
+    private static final long MAX_ANSWER_INTERVAL_MS = 100;
+
     private final EventLoop loop;
     private final Supplier<MetadataImage> committedImage;
     private final BooleanSupplier isServing;
@@ -106,6 +117,8 @@ public final class MetadataService {
         private BrokerMessage.@Nullable FetchMetadata waitingFetch;
         private @Nullable Snapshot snapshot;
         private int nextChunkIndex;
+        private long nextAnswerMs = Long.MIN_VALUE;
+        private boolean answerScheduled;
 
         Subscriber(PeerConnection connection) {
             this.connection = connection;
@@ -129,6 +142,7 @@ public final class MetadataService {
 
         @Override
         public void handleClose(CloseReason reason) {
+            waitingFetch = null;
             queuedSubscribers.remove(this);
             subscribers.remove(connection.getRemoteNodeId(), this);
         }
@@ -141,13 +155,23 @@ public final class MetadataService {
                     || (snapshot == null && fetch.imageIndex() >= image.getIndex())) {
                 return;
             }
+            long nowMs = loop.getMonotonicMs();
+            if (nowMs < nextAnswerMs) {
+                scheduleAnswer(nextAnswerMs - nowMs);
+                return;
+            }
             if (turnBytes >= BYTES_PER_TURN) {
                 queuedSubscribers.add(this);
                 return;
             }
             waitingFetch = null;
             if (snapshot == null && fetch.imageIndex() > 0 && deltaLog.hasDeltaAfter(fetch.imageIndex())) {
-                sendMessage(connection, new ControllerMessage.Deltas(deltaLog.listDeltasAfter(fetch.imageIndex())));
+                List<ControllerMessage.Delta> deltas = deltaLog.listDeltasAfter(fetch.imageIndex());
+                sendMessage(connection, new ControllerMessage.Deltas(deltas));
+                if (subscribers.size() > MAX_UNPACED_SUBSCRIBERS
+                        && deltas.getLast().index() == image.getIndex()) {
+                    nextAnswerMs = nowMs + Math.min(MAX_ANSWER_INTERVAL_MS, subscribers.size() / ANSWERS_PER_MS);
+                }
                 return;
             }
             if (snapshot == null) {
@@ -158,6 +182,16 @@ public final class MetadataService {
             sendMessage(connection, snapshot.getChunk(nextChunkIndex++));
             if (nextChunkIndex == snapshot.chunkCount) {
                 snapshot = null;
+            }
+        }
+
+        private void scheduleAnswer(long delayMs) {
+            if (!answerScheduled) {
+                answerScheduled = true;
+                loop.scheduleMs(delayMs, () -> {
+                    answerScheduled = false;
+                    answerFetch();
+                });
             }
         }
     }

@@ -62,13 +62,14 @@ public final class ReachabilityCheck {
         this.resignationCounter = resignationCounter;
     }
 
-    public void runTick(Map<Integer, Endpoint> voters) {
+    /** If {@code linkCongested} although the predecessor has just resigned, the congestion follows the leadership, or all share it. */
+    public void runTick(Map<Integer, Endpoint> voters, boolean linkCongested) {
         long nowMs = runtime.loop().getMonotonicMs();
         if (nowMs < nextQueryMs) {
             return;
         }
         nextQueryMs = nowMs + QUERY_INTERVAL_MS;
-        if (!isMissingBrokers()) {
+        if (!isMissingBrokers() || (linkCongested && nowMs < backoffEndMs)) {
             closeConnections();
             return;
         }

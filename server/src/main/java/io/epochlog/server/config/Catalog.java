@@ -377,7 +377,7 @@ public final class Catalog {
                 "broker.heartbeat.interval.ms",
                 "heartbeatIntervalMs",
                 createMillis(10),
-                "The time between a broker's heartbeats to the active controller.");
+                "The time between a broker's heartbeats to the active controller; twice that with more than 256 brokers.");
         client.expose(
                 "broker.controller.timeout.ms",
                 "controllerTimeoutMs",
