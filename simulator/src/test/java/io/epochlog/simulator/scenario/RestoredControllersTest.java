@@ -12,6 +12,7 @@ import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.testkit.SimulatedDisk;
+import io.epochlog.testkit.SimulatedNetwork;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -166,10 +167,14 @@ final class RestoredControllersTest {
         int activeControllerId = Scenario.runSetUp(() -> {
             commitRecordsAndCutPower();
             List.of(100, 101).forEach(this::replaceFilesWithCopies);
+            // A copy must win the first election.
+            SimulatedNetwork network = scenario.simulation.getNetwork();
+            List.of(100, 101).forEach(copyId -> network.setLinkDelayNanos(102, copyId, 150_000_000));
             startNodes(List.of(B, C, 100, 101, 102));
             scenario.waitUntil(
                     () -> String.valueOf(scenario.cluster.findInactiveReason()).contains("are copies"));
             killNodes(List.of(102));
+            List.of(100, 101).forEach(copyId -> network.setLinkDelayNanos(102, copyId, 0));
             scenario.runForMs(3_000);
             startNodes(List.of(102));
             int controllerId = waitForActivation();
