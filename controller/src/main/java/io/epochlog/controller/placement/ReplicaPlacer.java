@@ -39,6 +39,12 @@ public final class ReplicaPlacer {
     /** The offsets partitions of ten group names that differ in the last digit. */
     private static final int MAX_NEIGHBOR_COUNT = 9;
 
+    /**
+     * From this many blocks per broker on, a block also shares its followers, so that it can have one successor. Fewer blocks would
+     * not spread evenly over a broker's peers.
+     */
+    private static final int MIN_BLOCKS_FOR_SHARED_FOLLOWERS = 8;
+
     private final RandomGenerator random;
     private final List<Node> ring;
     private final Map<Integer, Node> nodesById = new HashMap<>();
@@ -76,17 +82,27 @@ public final class ReplicaPlacer {
     /**
      * Returns the replicas of {@code count} new partitions from {@code firstIndex} on. Preferred leaders rotate, beginning with
      * the least loaded broker. Every broker gets the same number of aligned blocks, and the other partitions rotate singly, so
-     * the brokers' shares differ by at most one.
+     * the brokers' shares differ by at most one. The racks of the blocks' leaders alternate, so a consumer of two adjacent blocks keeps a
+     * connection when a rack fails.
      */
     public List<List<Integer>> placePartitions(int firstIndex, int count, int replicationFactor) {
         checkCapacity(replicationFactor);
         int blocksStart = Math.min(count, Math.floorMod(-firstIndex, LEADER_BLOCK_SIZE));
         int blocksEnd = count - (count - blocksStart) % (LEADER_BLOCK_SIZE * leaderOrder.size());
+        List<Node> blockLeaders = interleaveGroups(groupNodes(leaderOrder, node -> node.rack));
+        boolean sharesFollowers =
+                blocksEnd - blocksStart >= MIN_BLOCKS_FOR_SHARED_FOLLOWERS * LEADER_BLOCK_SIZE * leaderOrder.size();
         List<List<Integer>> assignments = new ArrayList<>();
-        while (assignments.size() < count) {
-            Node leader = leaderOrder.get(nextLeaderIndex++ % leaderOrder.size());
-            boolean isBlock = assignments.size() >= blocksStart && assignments.size() < blocksEnd;
-            for (int remaining = isBlock ? LEADER_BLOCK_SIZE : 1; remaining > 0; remaining--) {
+        for (int index = 0; index < count; index++) {
+            int blockOffset = index - blocksStart;
+            if (blockOffset < 0 || index >= blocksEnd) {
+                assignments.add(
+                        selectReplicas(leaderOrder.get(nextLeaderIndex++ % leaderOrder.size()), replicationFactor));
+            } else if (sharesFollowers && blockOffset % LEADER_BLOCK_SIZE > 0) {
+                assignments.add(assignments.getLast());
+                assignments.getLast().stream().skip(1).map(nodesById::get).forEach(Node::countFollower);
+            } else {
+                Node leader = blockLeaders.get(blockOffset / LEADER_BLOCK_SIZE % blockLeaders.size());
                 assignments.add(selectReplicas(leader, replicationFactor));
             }
         }
@@ -228,10 +244,8 @@ public final class ReplicaPlacer {
         if (best == null) {
             throw createNoTargetException();
         }
-        Node follower = best.node();
-        follower.followerCount++;
-        follower.addedCount++;
-        return follower;
+        best.node().countFollower();
+        return best.node();
     }
 
     private Candidate rateCandidate(Node node, List<Node> selected) {
@@ -318,6 +332,11 @@ public final class ReplicaPlacer {
             live = broker.live();
             preferredCount = load.preferredCount();
             followerCount = load.partitions().size() - load.preferredCount();
+        }
+
+        void countFollower() {
+            followerCount++;
+            addedCount++;
         }
     }
 }

@@ -82,6 +82,34 @@ public class ReplicaPlacerTest {
         assertThat(peerCounts.getMin()).isGreaterThanOrEqualTo(Math.min(6, brokerCount - 1));
     }
 
+    @Test
+    void givesEachBlockOneSuccessorAndItsNeighborsOtherRacks() {
+        WriteBatch batch = new WriteBatch(new ControllerState());
+        for (int brokerId = 0; brokerId < 90; brokerId++) {
+            addBroker(batch, brokerId, "rack" + brokerId % 3, "host" + brokerId, true);
+        }
+        List<List<Integer>> assignments = createTopics(batch, 12, 3_240);
+
+        Map<Integer, Map<Integer, Integer>> followerCountsByLeader = new TreeMap<>();
+        for (int index = 0; index < assignments.size(); index++) {
+            List<Integer> replicas = assignments.get(index);
+            if (index % ReplicaPlacer.LEADER_BLOCK_SIZE > 0) {
+                assertThat(replicas).isEqualTo(assignments.get(index - 1));
+            } else if (index % 3_240 > 0) {
+                assertThat(replicas.getFirst() % 3)
+                        .isNotEqualTo(assignments.get(index - 1).getFirst() % 3);
+            }
+            for (int followerId : replicas.subList(1, 3)) {
+                followerCountsByLeader
+                        .computeIfAbsent(replicas.getFirst(), _ -> new TreeMap<>())
+                        .merge(followerId, 1, Integer::sum);
+            }
+        }
+        assertThat(followerCountsByLeader.values())
+                .as("the spread of each broker's 432 leaderships")
+                .allMatch(counts -> counts.size() >= 10 && Collections.max(counts.values()) <= 432 * 0.4);
+    }
+
     @ParameterizedTest
     @CsvSource({
         // brokers, first partition index, added partitions, expected blocks
