@@ -36,6 +36,10 @@ final class BrokerListing {
     private volatile Set<ClientKey> dataClientKeys = Set.of();
 
     private long keysExpiryMs = Long.MIN_VALUE;
+    private long listedImageIndex = -1;
+
+    /** Those of the image at {@code listedImageIndex}. */
+    private List<BrokerState> liveBrokers = List.of();
 
     /** What the connections of one client have in common. It has hash codes, so that a cached key keeps no long string in memory. */
     private record ClientKey(String addressAndId, int softwareHash) {
@@ -68,12 +72,21 @@ final class BrokerListing {
      * TxnOffsetCommit.
      */
     List<BrokerState> listBrokers(MetadataImage image, Session session, boolean namesTopics) {
-        boolean noneLive = image.getBrokers().stream().noneMatch(BrokerState::live);
-        List<BrokerState> brokers = image.getBrokers().stream()
-                .filter(broker -> broker.live()
-                        || noneLive
-                        || (hasFailedRecently(broker) && keepsFailedBrokers(session, namesTopics)))
-                .toList();
+        if (image.getIndex() != listedImageIndex) {
+            listedImageIndex = image.getIndex();
+            List<BrokerState> current =
+                    image.getBrokers().stream().filter(BrokerState::live).toList();
+            // The same instance lets each response find its encoding without comparing the elements.
+            liveBrokers = current.equals(liveBrokers) ? liveBrokers : current;
+        }
+        List<BrokerState> brokers = liveBrokers;
+        if (liveBrokers.isEmpty()) {
+            brokers = List.copyOf(image.getBrokers());
+        } else if (liveBrokers.size() < image.getBrokers().size() && keepsFailedBrokers(session, namesTopics)) {
+            brokers = image.getBrokers().stream()
+                    .filter(broker -> broker.live() || hasFailedRecently(broker))
+                    .toList();
+        }
         session.getMetadataRequestState().setListedBrokerCount(brokers.size());
         return brokers;
     }

@@ -4,6 +4,7 @@ import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.connection.BlockListWriter;
 import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * to the state thread. A block is immutable once a response refers to it.
  */
 final class EncodedTopicMetadata {
-    private static final int PARTITIONS_PER_BLOCK = 32;
+    /** About 10 KiB. Each response counts a reference to each of its blocks, and each change copies one. */
+    private static final int PARTITIONS_PER_BLOCK = 256;
+
     private static final int MASK_BIT_COUNT = 61;
     private static final short FIRST_VERSION_WITH_OPERATIONS = 8;
 
@@ -95,20 +98,31 @@ final class EncodedTopicMetadata {
     private Block encodeBlock(PartitionEncoder encoder, PartitionView state, Topic topic, int blockIndex) {
         int firstIndex = blockIndex * PARTITIONS_PER_BLOCK;
         int[] endPositions = new int[Math.min(PARTITIONS_PER_BLOCK, partitionCount - firstIndex)];
-        for (int slot = 0; slot < endPositions.length; slot++) {
+        for (int slot = 0; slot < endPositions.length; ) {
             int index = firstIndex + slot;
-            if (changedPartitions.get(index) && state.wrapPartition(topic, index)) {
+            int changedIndex = changedPartitions.nextSetBit(index);
+            if (changedIndex == index) {
+                Invariants.checkState(state.wrapPartition(topic, index), "a changed partition does not exist");
                 encoder.appendPartition(index, state, version);
-                replicaMasks[index] = 0;
+                long replicaMask = 0;
                 for (int replicaIndex = 0; replicaIndex < state.getReplicaCount(); replicaIndex++) {
-                    replicaMasks[index] |= computeBrokerBit(state.getReplicaId(replicaIndex));
+                    replicaMask |= computeBrokerBit(state.getReplicaId(replicaIndex));
                 }
+                replicaMasks[index] = replicaMask;
+                endPositions[slot++] = encoder.getSizeBytes();
             } else {
+                int endSlot = changedIndex < 0
+                        ? endPositions.length
+                        : Math.min(endPositions.length, changedIndex - firstIndex);
                 Block oldBlock = blocks[blockIndex];
-                int startPosition = slot == 0 ? 0 : oldBlock.endPositions()[slot - 1];
-                encoder.appendBytes(oldBlock.bytes(), startPosition, oldBlock.endPositions()[slot] - startPosition);
+                int[] oldPositions = oldBlock.endPositions();
+                int startPosition = slot == 0 ? 0 : oldPositions[slot - 1];
+                int shift = encoder.getSizeBytes() - startPosition;
+                encoder.appendBytes(oldBlock.bytes(), startPosition, oldPositions[endSlot - 1] - startPosition);
+                for (; slot < endSlot; slot++) {
+                    endPositions[slot] = oldPositions[slot] + shift;
+                }
             }
-            endPositions[slot] = encoder.getSizeBytes();
         }
         return new Block(encoder.takeBytes(), endPositions);
     }

@@ -16,13 +16,14 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.network.Endpoint;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -31,7 +32,6 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +53,13 @@ public final class MetadataHandler {
     private final BrokerContext context;
     private final BrokerListing brokerListing;
     private final TopicMetadataCache cache = new TopicMetadataCache();
+    private final Map<BrokerListKey, EncodedBrokerList> brokerLists = new HashMap<>();
     private final MetadataThrottle throttle;
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter byteCounter;
     private final Metrics.Counter refusalCounter;
+
+    private record BrokerListKey(String listenerName, short version) {}
 
     public MetadataHandler(BrokerContext context, SessionRegistry sessions) {
         this.context = context;
@@ -173,25 +176,18 @@ public final class MetadataHandler {
         exchange.sendResponse(response);
     }
 
-    private MetadataResponseData describeBrokers(MetadataImage image, Session session, boolean namesTopics) {
-        MetadataResponseData response = new MetadataResponseData()
-                .setClusterId(KafkaIds.formatClusterId(image))
-                .setControllerId(chooseAdminBroker(image, session));
+    private MetadataResponseData describeBrokers(MetadataImage image, Exchange exchange, boolean namesTopics) {
+        Session session = exchange.getSession();
         List<BrokerState> brokers = brokerListing.listBrokers(image, session, namesTopics);
-        for (BrokerState broker : brokers) {
-            Endpoint endpoint =
-                    broker.profile().findKafkaEndpoint(session.getListener().name());
-            if (endpoint == null) {
-                continue;
-            }
-            response.brokers()
-                    .add(new MetadataResponseBroker()
-                            .setNodeId(broker.identity().brokerId())
-                            .setHost(endpoint.host())
-                            .setPort(endpoint.port())
-                            .setRack(KafkaIds.findRack(broker)));
+        int controllerId = chooseAdminBroker(image, session);
+        BrokerListKey key = new BrokerListKey(session.getListener().name(), exchange.getVersion());
+        EncodedBrokerList encoded = brokerLists.get(key);
+        if (encoded == null || !encoded.hasContent(brokers, controllerId)) {
+            encoded = new EncodedBrokerList(
+                    brokers, key.listenerName(), KafkaIds.formatClusterId(image), controllerId, key.version());
+            brokerLists.put(key, encoded);
         }
-        return response;
+        return encoded.createResponse();
     }
 
     private static MetadataResponseTopic describeMissingTopic(
@@ -258,13 +254,18 @@ public final class MetadataHandler {
 
         long estimateResponseBytes() {
             MetadataImage image = context.getImage();
-            Stream<Topic> topics = requestedTopics == null
-                    ? image.listVisibleTopics().stream()
-                    : requestedTopics.stream()
-                            .flatMap(topic ->
-                                    Stream.ofNullable(KafkaIds.findTopic(image, topic.name(), topic.topicId())));
-            return BYTES_PER_PARTITION
-                    * topics.mapToLong(topic -> topic.partitions().size()).sum();
+            long partitionCount = 0;
+            if (requestedTopics == null) {
+                for (Topic topic : image.listVisibleTopics()) {
+                    partitionCount += topic.partitions().size();
+                }
+            } else {
+                for (MetadataRequestTopic requested : requestedTopics) {
+                    Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
+                    partitionCount += topic == null ? 0 : topic.partitions().size();
+                }
+            }
+            return BYTES_PER_PARTITION * partitionCount;
         }
 
         @Override
@@ -295,8 +296,8 @@ public final class MetadataHandler {
 
         private void sendTopics() {
             MetadataImage image = context.getImage();
-            MetadataResponseData response = describeBrokers(
-                    image, exchange.getSession(), requestedTopics != null && !requestedTopics.isEmpty());
+            MetadataResponseData response =
+                    describeBrokers(image, exchange, requestedTopics != null && !requestedTopics.isEmpty());
             short version = exchange.getVersion();
             if (requestedTopics == null) {
                 image.listVisibleTopics()

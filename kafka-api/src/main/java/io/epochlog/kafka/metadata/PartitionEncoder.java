@@ -6,11 +6,8 @@ import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
  * Encodes the partition entries of Metadata responses for one image. A rack's failure changes every entry, and each broker
@@ -26,7 +23,11 @@ final class PartitionEncoder {
     private static final int MAX_FIXED_BYTES = 32;
 
     private final Int2ObjectMap<BrokerIncarnation> liveBrokers = new Int2ObjectOpenHashMap<>();
-    private ByteBuffer output = ByteBuffer.allocate(2048);
+
+    /** Not a buffer, whose accessors are slow before the optimizing compiler has seen this code. */
+    private byte[] output = new byte[2048];
+
+    private int position;
     private int[] brokerIds = new int[0];
 
     PartitionEncoder(MetadataImage image) {
@@ -48,11 +49,13 @@ final class PartitionEncoder {
         }
         BrokerIncarnation leader = state.findLeader();
         int leaderId = leader != null && isLive(leader) ? leader.brokerId() : -1;
-        output.putShort((leaderId < 0 ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
-                .putInt(partitionIndex)
-                .putInt(leaderId);
+        int errorCode = (leaderId < 0 ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code();
+        output[position++] = (byte) (errorCode >> 8);
+        output[position++] = (byte) errorCode;
+        appendInt(partitionIndex);
+        appendInt(leaderId);
         if (version >= FIRST_VERSION_WITH_LEADER_EPOCH) {
-            output.putInt(state.getEpoch());
+            appendInt(state.getEpoch());
         }
         for (int index = 0; index < replicaCount; index++) {
             brokerIds[index] = state.getReplicaId(index);
@@ -77,24 +80,25 @@ final class PartitionEncoder {
             appendBrokerIds(offlineCount, version);
         }
         if (version >= FIRST_FLEXIBLE_VERSION) {
-            output.put((byte) 0); // No tagged fields.
+            output[position++] = 0; // No tagged fields.
         }
     }
 
     /** Appends entries that were encoded earlier. */
     void appendBytes(byte[] source, int offset, int length) {
         reserveBytes(length);
-        output.put(source, offset, length);
+        System.arraycopy(source, offset, output, position, length);
+        position += length;
     }
 
     int getSizeBytes() {
-        return output.position();
+        return position;
     }
 
     /** Returns and removes all appended entries. */
     byte[] takeBytes() {
-        byte[] bytes = Arrays.copyOf(output.array(), output.position());
-        output.clear();
+        byte[] bytes = Arrays.copyOf(output, position);
+        position = 0;
         return bytes;
     }
 
@@ -104,18 +108,32 @@ final class PartitionEncoder {
 
     private void appendBrokerIds(int brokerCount, short version) {
         if (version >= FIRST_FLEXIBLE_VERSION) {
-            ByteUtils.writeUnsignedVarint(brokerCount + 1, output);
+            int bits = brokerCount + 1;
+            for (; bits > Byte.MAX_VALUE; bits >>>= 7) {
+                output[position++] = (byte) (bits | 0x80);
+            }
+            output[position++] = (byte) bits;
         } else {
-            output.putInt(brokerCount);
+            appendInt(brokerCount);
         }
         for (int index = 0; index < brokerCount; index++) {
-            output.putInt(brokerIds[index]);
+            appendInt(brokerIds[index]);
         }
     }
 
+    private void appendInt(int value) {
+        byte[] bytes = output;
+        int start = position;
+        bytes[start] = (byte) (value >> 24);
+        bytes[start + 1] = (byte) (value >> 16);
+        bytes[start + 2] = (byte) (value >> 8);
+        bytes[start + 3] = (byte) value;
+        position = start + Integer.BYTES;
+    }
+
     private void reserveBytes(int sizeBytes) {
-        if (output.remaining() < sizeBytes) {
-            output = Utils.ensureCapacity(output, 2 * (output.position() + sizeBytes));
+        if (output.length - position < sizeBytes) {
+            output = Arrays.copyOf(output, 2 * (position + sizeBytes));
         }
     }
 }

@@ -73,7 +73,7 @@ class MetadataResponseTest {
 
     @Test
     void sharesAllTopicBytesBetweenResponses() {
-        cluster.createTopic("events", 100);
+        cluster.createTopic("events", 800);
         cluster.createTopic("invoices", 1);
         TestClient first = cluster.connectClient(1);
         TestClient second = cluster.connectClient(1);
@@ -84,8 +84,11 @@ class MetadataResponseTest {
         Set<byte[]> firstBlocks = Collections.newSetFromMap(new IdentityHashMap<>());
         firstBlocks.addAll(Objects.requireNonNull(first.sharedBlocks));
         List<byte[]> secondBlocks = Objects.requireNonNull(second.sharedBlocks);
-        assertThat(secondBlocks.subList(1, secondBlocks.size() - 1))
-                .as("the blocks between the broker list and the response's last fields")
+        assertThat(firstBlocks.contains(secondBlocks.get(1)))
+                .as("the broker list")
+                .isTrue();
+        assertThat(secondBlocks.subList(3, secondBlocks.size() - 1))
+                .as("the blocks between the topic count and the response's last fields")
                 .hasSizeGreaterThanOrEqualTo(9)
                 .allMatch(firstBlocks::contains);
     }
