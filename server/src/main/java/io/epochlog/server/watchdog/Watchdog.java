@@ -33,6 +33,9 @@ public final class Watchdog {
     /** Reached only if the process stops reading. Further lines are then dropped. */
     private static final int MAX_QUEUED_LINES = 100_000;
 
+    /** When a group's members reconnect, each connection would otherwise wake the pipe's thread and the process. */
+    private static final long MIN_FLUSH_INTERVAL_MS = 10;
+
     private static final long MAX_LOOP_STALL_MS = 500;
     private static final long MIN_RESTART_DELAY_MS = 1_000;
     private static final long MAX_RESTART_DELAY_MS = 60_000;
@@ -160,10 +163,14 @@ public final class Watchdog {
         BufferedWriter writer = process.outputWriter();
         try {
             while (true) {
-                writer.write(lines.take());
+                String line = lines.take();
+                writer.write(line);
                 writer.newLine();
                 if (lines.isEmpty()) {
                     writer.flush();
+                    if (!line.equals(WatchdogProcess.HEARTBEAT)) {
+                        Thread.sleep(MIN_FLUSH_INTERVAL_MS);
+                    }
                 }
             }
         } catch (IOException | InterruptedException failure) {
