@@ -461,7 +461,8 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
 
     /** Omits gap batches, which would move a client's position into the gap. */
     private void holdRecords(ByteBuffer batches) {
-        heldBatches = gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches, gaps);
+        heldBatches =
+                EmptyBatches.omitRedundantBatches(gaps.isEmpty() ? batches : GapBatches.sliceBeforeGap(batches, gaps));
         if (needsPlaceholders()) {
             heldBatches = AbortedBatches.replaceWithPlaceholders(heldBatches, abortedTransactions);
         }

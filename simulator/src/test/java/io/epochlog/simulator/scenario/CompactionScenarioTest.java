@@ -66,6 +66,23 @@ final class CompactionScenarioTest {
         assertThat(scenario.getLog(A).getLogStartOffset()).isEqualTo(expectedLogStartOffset);
     }
 
+    /** kafka-go panics on consecutive ones. The log keeps them for their producer's retries. */
+    @Test
+    void consumerGetsOnlyLastOfConsecutiveBatchesWithoutRecords() {
+        startCluster(WITHOUT_DELAYS);
+        commitRecords(A, "a=1", "b=1", "b=2", "b=3", "b=4", "c=1", "c=2", "d=1");
+        awaitRecords("a=1", "b=4", "c=2", "d=1");
+        assertThat(scenario.readBatches(A)).hasSize(8);
+
+        KafkaTestClient consumer = scenario.connectClient(A);
+        consumer.sendFetch(0, -1, -1);
+
+        assertThat(((MemoryRecords) consumer.receiveFetchResults().getFirst().records()).batches())
+                .allMatch(RecordBatch::isValid)
+                .extracting(RecordBatch::baseOffset)
+                .containsExactly(0L, 3L, 4L, 5L, 6L, 7L);
+    }
+
     @Test
     void waitsForDirtyRatio() {
         // Only the last batch is spared.
