@@ -2,6 +2,7 @@ package io.epochlog.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -43,6 +44,15 @@ public final class OwnershipSimulation {
             fixture.applyRecords(CoordinatorFixture.describeTopic(
                     fixture.getImage().findTopic(topicName).id(), topicName, count));
         }
+    }
+
+    /** Runs {@code task} between the topic's deletion and its undeletion. */
+    public void runWhileHidden(String topicName, Runnable task) {
+        int partitionCount = partitionCounts.remove(topicName);
+        Topic topic = fixture.hideTopic(topicName, 1);
+        task.run();
+        fixture.undeleteTopic(topic, topicName);
+        partitionCounts.put(topicName, partitionCount);
     }
 
     List<TopicPartition> listPartitions(Collection<String> names) {

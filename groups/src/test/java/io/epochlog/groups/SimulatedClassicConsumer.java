@@ -31,6 +31,7 @@ public final class SimulatedClassicConsumer extends SimulatedConsumer {
 
     public int joinVersion = 9;
     public boolean cooperative;
+    public boolean watchesPartitionCounts = true;
 
     private int generationId = NO_GENERATION;
     private long rejoinTimeMs;
@@ -115,7 +116,8 @@ public final class SimulatedClassicConsumer extends SimulatedConsumer {
         } else if (handleErrorCode(join.errorCode())) {
             memberId = join.memberId();
             generationId = join.generationId();
-            assignedPartitionCounts = memberId.equals(join.leader()) ? Map.copyOf(group.partitionCounts) : null;
+            assignedPartitionCounts =
+                    watchesPartitionCounts && memberId.equals(join.leader()) ? Map.copyOf(group.partitionCounts) : null;
             SyncGroupRequestData request = new SyncGroupRequestData()
                     .setGroupId(OwnershipSimulation.GROUP_ID)
                     .setMemberId(memberId)

@@ -1,5 +1,6 @@
 package io.epochlog.groups.group;
 
+import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
 import java.util.BitSet;
 import java.util.Collection;
@@ -31,13 +32,23 @@ record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
         }
     }
 
-    /** A group without static members has a leader that ran the assignor, and that watches the partition counts. */
+    /**
+     * A group without static members has a leader that ran the assignor, and that watches the partition counts. R17: by default that
+     * of kafka-go does not, and it has assigned nothing of a topic that was hidden.
+     */
     void checkPartitionCounts() {
         if (isStableConsumerGroup()
-                && group.allMembers().stream().anyMatch(ClassicGroupMember::isStaticMember)
+                && (group.allMembers().stream().anyMatch(ClassicGroupMember::isStaticMember)
+                        || subscribesToUndeletedTopic())
                 && machine.hasUnassignedPartition(group, this::searchUnassignedPartition)) {
             machine.startRebalance(group, "a subscribed partition is not assigned");
         }
+    }
+
+    private boolean subscribesToUndeletedTopic() {
+        TopicCatalog topics = machine.getTopics();
+        return group.subscribedTopics().orElse(Set.of()).stream()
+                .anyMatch(name -> topics.getPartitionCount(name) > 0 && topics.findLastDeletedTopic(name) != null);
     }
 
     private boolean isStableConsumerGroup() {

@@ -57,6 +57,20 @@ class PartitionOwnershipTest {
         group.assertExactlyOneOwnerAfterConvergence();
     }
 
+    /** The default of kafka-go. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void assignsUndeletedTopicIfLeaderWatchesNoPartitionCounts(boolean failsOver) {
+        SimulatedClassicConsumer consumer = new SimulatedClassicConsumer(group, null, CHARGES);
+        consumer.watchesPartitionCounts = false;
+        group.runWhileHidden("charges", () -> startConsumer(consumer));
+        if (failsOver) {
+            group.fixture.failOver();
+        }
+
+        group.assertExactlyOneOwnerAfterConvergence();
+    }
+
     @Test
     void dropsRegexOfReplacedStaticMember() {
         SimulatedConsumer original = startKip848Consumer("host-1", List.of(".*"));
