@@ -4,6 +4,7 @@ import static io.epochlog.simulator.scenario.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +49,31 @@ final class OffsetFetchForwardingTest {
 
         assertThat(fetchAsLibrdkafka(otherId)).isEqualTo("offset=0");
         assertThat(fetchAsLibrdkafka((coordinatorId + 2) % 3)).isEqualTo("offset=0");
+    }
+
+    /** The recommended {@code socket.timeout.ms} is 1,200, and only a second disconnect makes the client look the coordinator up. */
+    @Test
+    void brokerWithoutPathToCoordinatorDisconnectsBeforeClientTimeoutAndThenAtOnce() {
+        int isolatedId = (coordinatorId + 1) % 3;
+        scenario.partitionNode(isolatedId, List.of(coordinatorId, (coordinatorId + 2) % 3));
+
+        for (long maxDurationMs : new long[] {1_000, 100}) {
+            long startMs = scenario.simulation.getNowMs();
+            assertThat(fetchAsLibrdkafka(isolatedId)).isEqualTo(KafkaTestClient.DISCONNECTED);
+            assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(maxDurationMs);
+        }
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.runForMs(10_000);
+        assertThat(fetchAsLibrdkafka(isolatedId)).isEqualTo("offset=0");
+    }
+
+    @Test
+    void forwardsThroughRelayIfOnlyLinkToCoordinatorIsCut() {
+        int otherId = (coordinatorId + 1) % 3;
+        scenario.partitionNode(otherId, List.of(coordinatorId));
+
+        assertThat(fetchAsLibrdkafka(otherId)).isEqualTo("offset=0");
     }
 
     private String fetchAsLibrdkafka(int brokerId) {
