@@ -14,8 +14,11 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.Topi
 final class CommittedEpochs {
     private CommittedEpochs() {}
 
-    static void correctEpochs(CoordinatorPartition coordinatorPartition, OffsetChange commit) {
-        keepStoredEpochs(coordinatorPartition, commit);
+    /** A reset replaces the stored epoch, which can be wrong. */
+    static void correctEpochs(CoordinatorPartition coordinatorPartition, OffsetChange commit, boolean isReset) {
+        if (!isReset) {
+            keepStoredEpochs(coordinatorPartition, commit);
+        }
         clearPredecessorEpochs(coordinatorPartition.getTopics(), commit);
     }
 

@@ -114,7 +114,7 @@ public final class GroupCoordinator implements GroupService {
             case ConsumerGroupHeartbeatRequestData data ->
                 consumerGroups.handleHeartbeat(context, data, filter, source, callback);
             case HeartbeatRequestData data -> classicGroups.handleHeartbeat(context, data, callback);
-            case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, source, callback);
+            case OffsetCommitRequestData data -> offsetCommits.commitOffsets(context, data, client, source, callback);
             case OffsetFetchRequestData data
             when !client.followsCoordinator() ->
                 offsetFetchForwarder.fetchOffsets(context.apiVersion(), data, callback);

@@ -1,5 +1,6 @@
 package io.epochlog.groups;
 
+import io.epochlog.groups.api.GroupClient;
 import io.epochlog.groups.api.RequestSource;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.log.OffsetRecords;
@@ -48,14 +49,16 @@ final class OffsetCommitApi {
     void commitOffsets(
             RequestContext context,
             OffsetCommitRequestData request,
+            GroupClient client,
             RequestSource source,
             Consumer<ApiMessage> callback) {
+        boolean isReset = request.memberId().isEmpty() && !client.repeatsOffsetsWithoutEpoch();
         RequestSender sender = source.getSender();
         router.submitRequest(
                 request.groupId(),
                 new PendingRequest<OffsetCommitResponseData>(
-                                (coordinatorPartition, reply) ->
-                                        reply.complete(runCommit(coordinatorPartition, context, request, sender)),
+                                (coordinatorPartition, reply) -> reply.complete(
+                                        runCommit(coordinatorPartition, context, request, sender, isReset)),
                                 error -> OffsetCommitRequest.getErrorResponse(request, error.error()),
                                 callback::accept)
                         .acceptEarlierTopics((earlier, current) -> request.topics().stream()
@@ -93,7 +96,8 @@ final class OffsetCommitApi {
             CoordinatorPartition coordinatorPartition,
             RequestContext context,
             OffsetCommitRequestData request,
-            RequestSender sender) {
+            RequestSender sender,
+            boolean isReset) {
         OffsetCommitRequestData validRequest = new OffsetCommitRequestData()
                 .setGroupId(request.groupId())
                 .setMemberId(request.memberId())
@@ -135,7 +139,7 @@ final class OffsetCommitApi {
         if (!validRequest.topics().isEmpty()) {
             response.merge(
                     error == Errors.NONE
-                            ? storeOffsets(coordinatorPartition, context, validRequest, sender)
+                            ? storeOffsets(coordinatorPartition, context, validRequest, sender, isReset)
                             : OffsetCommitRequest.getErrorResponse(validRequest, error));
         }
         return response.build().data();
@@ -174,7 +178,8 @@ final class OffsetCommitApi {
             CoordinatorPartition coordinatorPartition,
             RequestContext context,
             OffsetCommitRequestData request,
-            RequestSender sender) {
+            RequestSender sender,
+            boolean isReset) {
         // Entries that repeat a topic become one change, whose growth can then be computed.
         request.topics().sort(Comparator.comparing(OffsetCommitRequestTopic::name));
         CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result =
@@ -183,7 +188,8 @@ final class OffsetCommitApi {
                             machine.translateGeneration(request.generationIdOrMemberEpoch()));
                     return machine.getStateMachine().commitOffset(context, request);
                 });
-        List<OffsetChange> commits = convertWithinLimits(coordinatorPartition, request.groupId(), result.records());
+        List<OffsetChange> commits =
+                convertWithinLimits(coordinatorPartition, request.groupId(), result.records(), isReset);
         CoordinatorOrder order = coordinatorPartition.getOrder();
         order.checkCommits(sender, request.groupId(), request.memberId(), commits);
         order.recordCommits(sender, request.groupId(), request.memberId(), commits);
@@ -193,10 +199,13 @@ final class OffsetCommitApi {
 
     /** Converts Kafka's offset records, and throws if they exceed a memory limit or are below a released offset. */
     static List<OffsetChange> convertWithinLimits(
-            CoordinatorPartition coordinatorPartition, String groupId, List<CoordinatorRecord> records) {
+            CoordinatorPartition coordinatorPartition,
+            String groupId,
+            List<CoordinatorRecord> records,
+            boolean isReset) {
         List<OffsetChange> commits = new ArrayList<>();
         records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
-        commits.forEach(commit -> CommittedEpochs.correctEpochs(coordinatorPartition, commit));
+        commits.forEach(commit -> CommittedEpochs.correctEpochs(coordinatorPartition, commit, isReset));
         coordinatorPartition.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
         coordinatorPartition.getOffsetMemory().checkCommits(commits);
         commits.forEach(coordinatorPartition.getReleasedOffsets()::checkCommit);

@@ -177,8 +177,8 @@ final class TransactionOffsetApi {
                                 machine.translateGeneration(request.generationIdOrMemberEpoch()));
                         return machine.getStateMachine().commitTransactionalOffset(context, validRequest);
                     });
-            List<OffsetChange> commits =
-                    OffsetCommitApi.convertWithinLimits(coordinatorPartition, request.groupId(), result.records());
+            List<OffsetChange> commits = OffsetCommitApi.convertWithinLimits(
+                    coordinatorPartition, request.groupId(), result.records(), false);
             coordinatorPartition
                     .getOffsetMemory()
                     .checkPendingOffsets(commits.stream()

@@ -3,6 +3,7 @@ package io.epochlog.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,12 +19,25 @@ class CommittedEpochsTest {
         assertThat(client.commitOffsetWithEpoch(5, storedEpoch)).isEqualTo(Errors.NONE);
         assertThat(client.commitOffsetWithEpoch(offset, -1)).isEqualTo(Errors.NONE);
 
-        assertThat(client.fetchGroup(9, 0)
-                        .topics()
-                        .getFirst()
-                        .partitions()
-                        .getFirst()
-                        .committedLeaderEpoch())
-                .isEqualTo(expectedEpoch);
+        assertThat(fetchEpoch()).isEqualTo(expectedEpoch);
+    }
+
+    @Test
+    void resetToTheSameOffsetRemovesTheEpoch() {
+        assertThat(client.commitOffsetWithEpoch(5, 0)).isEqualTo(Errors.NONE);
+        fixture.clientRepeatsOffsetsWithoutEpoch = false;
+
+        assertThat(client.commitOffsetWithEpoch(5, -1)).isEqualTo(Errors.NONE);
+
+        assertThat(fetchEpoch()).isEqualTo(-1);
+    }
+
+    private int fetchEpoch() {
+        return client.fetchGroup(9, 0)
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .committedLeaderEpoch();
     }
 }

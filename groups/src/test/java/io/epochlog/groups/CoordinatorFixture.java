@@ -81,6 +81,7 @@ public final class CoordinatorFixture {
     public InMemoryLeader leader;
     public boolean controllerAvailable = true;
     boolean clientMergesListings = true;
+    boolean clientRepeatsOffsetsWithoutEpoch = true;
 
     /** The connection of the following requests. */
     FakeRequestSource connection = FakeRequestSource.NEVER_LATE;
@@ -363,6 +364,10 @@ public final class CoordinatorFixture {
 
     public String getClientKey() {
         return "client";
+    }
+
+    public boolean repeatsOffsetsWithoutEpoch() {
+        return clientRepeatsOffsetsWithoutEpoch;
     }
 
     public boolean listsConcurrently() {

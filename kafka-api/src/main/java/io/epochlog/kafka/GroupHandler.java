@@ -4,6 +4,8 @@ import io.epochlog.groups.api.GroupService;
 import io.epochlog.kafka.audit.AuditedDecoder;
 import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
+import io.epochlog.kafka.client.OffsetFetchRetries;
+import io.epochlog.kafka.common.KafkaIds;
 import io.epochlog.kafka.common.LeaderResolver;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AuthorizedOperations;
@@ -12,6 +14,7 @@ import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
+import io.epochlog.metadata.Topic;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
@@ -24,6 +27,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -83,6 +87,7 @@ final class GroupHandler implements RequestDecoder {
             session.getMetadataRequestState().markCoordinatorClient();
         }
         clearDefaultEpochs(session, request);
+        clearFetchedEpochs(session, request);
         groups.handleRequest(
                 context,
                 request,
@@ -133,6 +138,22 @@ final class GroupHandler implements RequestDecoder {
         }
     }
 
+    /**
+     * P3: sarama's offset manager commits every offset with the epoch that it once fetched, so the group's next consumer would find a
+     * divergence and repeat records. R12: an epoch from before the topic's creation stays, for the coordinator's check.
+     */
+    private void clearFetchedEpochs(Session session, ApiMessage request) {
+        if (request instanceof OffsetCommitRequestData commit
+                && session.getProfile().hasBehavior(ClientBehavior.COMMITS_EPOCH_ZERO_BY_DEFAULT)) {
+            for (OffsetCommitRequestTopic requested : commit.topics()) {
+                Topic topic = KafkaIds.findTopic(broker.getImage(), requested.name(), requested.topicId());
+                requested.partitions().stream()
+                        .filter(partition -> topic != null && partition.committedLeaderEpoch() >= topic.firstEpoch())
+                        .forEach(partition -> partition.setCommittedLeaderEpoch(LeaderResolver.NO_EPOCH));
+            }
+        }
+    }
+
     private static boolean lacksMemberId(LeaveGroupRequestData request) {
         return request.members().stream().anyMatch(member -> member.memberId().isEmpty());
     }
@@ -165,14 +186,26 @@ final class GroupHandler implements RequestDecoder {
         }
     }
 
+    /**
+     * After NOT_COORDINATOR alone, librdkafka's consumer would never read those partitions, and its admin client crashes after any
+     * such response. A disconnect is retried only while the assignment is unchanged, so a known member gets none.
+     */
+    private static void ensureRetry(
+            Exchange exchange, OffsetFetchRequestData request, OffsetFetchResponseData response) {
+        Session session = exchange.getSession();
+        boolean isRetryingMember = exchange.getVersion() >= OffsetFetchRetries.MIN_VERSION
+                && session.getMetadataRequestState().isCoordinatorClient();
+        if (GroupService.reportsOtherCoordinator(response) && !isRetryingMember) {
+            session.closeConnection();
+        }
+        OffsetFetchRetries.adaptResponse(exchange.getVersion(), request, response);
+    }
+
     private void sendResponse(Exchange exchange, ApiMessage request, ApiMessage response) {
         Session session = exchange.getSession();
         if (request instanceof OffsetFetchRequestData fetch && response instanceof OffsetFetchResponseData offsets) {
-            if (!session.getProfile().hasBehavior(ClientBehavior.FOLLOWS_COORDINATOR)
-                    && GroupService.reportsOtherCoordinator(offsets)) {
-                // No coordinator has answered. After the error, librdkafka's consumer would never read those
-                // partitions, and its admin client would crash.
-                session.closeConnection();
+            if (!session.getProfile().hasBehavior(ClientBehavior.FOLLOWS_COORDINATOR)) {
+                ensureRetry(exchange, fetch, offsets);
             }
             new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
         } else if (response instanceof ListGroupsResponseData listing) {

@@ -42,6 +42,26 @@ class GroupHandlerTest {
                 .isEqualTo(expectedEpoch);
     }
 
+    /** sarama repeats the epoch that it has fetched, whatever it has read since. */
+    @ParameterizedTest
+    @CsvSource({"sarama, -1", "librdkafka, 3"})
+    void passesNoEpochOfSaramaForExistingTopic(String softwareName, int expectedEpoch) {
+        cluster.createTopic("events", 1);
+        var partition = new OffsetCommitRequestPartition().setCommittedOffset(5).setCommittedLeaderEpoch(3);
+        connectClient(softwareName)
+                .sendRequest(
+                        new OffsetCommitRequestData()
+                                .setTopics(List.of(new OffsetCommitRequestTopic()
+                                        .setName("events")
+                                        .setPartitions(List.of(partition)))),
+                        8);
+        cluster.simulation.runForMs(10);
+
+        var request = (OffsetCommitRequestData) cluster.groupRequests.getLast();
+        assertThat(request.topics().getFirst().partitions().getFirst().committedLeaderEpoch())
+                .isEqualTo(expectedEpoch);
+    }
+
     @Test
     void passesDefaultEpochOfSaramaTransactionAsNoEpoch() {
         var partition = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition().setCommittedLeaderEpoch(0);

@@ -42,10 +42,10 @@ public class TestClient extends InProcessConnection {
     private final @Nullable ClientListener listener;
     private final ArrayDeque<ResponseDecoder> decoders = new ArrayDeque<>();
     private final ArrayDeque<ByteBuffer> responses = new ArrayDeque<>();
-    private int nextCorrelationId;
     private int sentFrameCount;
 
     public String clientId = CLIENT_ID;
+    public int nextCorrelationId;
 
     /** Runs after each response has arrived. */
     public Runnable responseListener = () -> {};

@@ -5,6 +5,9 @@ public interface GroupClient {
     /** Returns whether the client repeats an OffsetFetch at the coordinator after NOT_COORDINATOR. */
     boolean followsCoordinator();
 
+    /** Returns whether a commit without a member can be a consumer's that repeats an offset without its epoch. It is a reset otherwise. */
+    boolean repeatsOffsetsWithoutEpoch();
+
     /** Returns a value that is equal for all connections of the client, at every broker. */
     String getClientKey();
 

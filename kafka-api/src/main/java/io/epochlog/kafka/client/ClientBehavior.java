@@ -23,9 +23,11 @@ public enum ClientBehavior {
     PRESUMABLY_KEEPS_TIMESTAMPS,
     /** Like {@link #PRESUMABLY_KEEPS_TIMESTAMPS}, in the versions of Produce that KafkaJS never sends. */
     MAY_KEEP_TIMESTAMPS,
-    /** Takes no leader epochs from records, and commits epoch 0 unless the application sets one. */
+    /** Takes no leader epochs from records, and commits epoch 0 or the one that it has fetched, unless the application sets one. */
     COMMITS_EPOCH_ZERO_BY_DEFAULT,
-    /** Looks up the coordinator after NOT_COORDINATOR, and repeats its OffsetFetch there. */
+    /** Can commit the unchanged offset of a partition without new records, and omit its epoch. */
+    REPEATS_OFFSETS_WITHOUT_EPOCH,
+    /** Repeats an OffsetFetch after every temporary error, and looks up the coordinator after NOT_COORDINATOR. */
     FOLLOWS_COORDINATOR,
     /** Reliably continues at the leader if the follower that it reads refuses, fails or becomes the leader. journal/follower-reads.md has the others. */
     RETURNS_TO_LEADER,
@@ -39,6 +41,8 @@ public enum ClientBehavior {
     OVERLOOKS_REFUSED_CHANGES,
     /** Sends an administrative change only when the connection has no other request in flight. */
     NEVER_PIPELINES_CHANGES,
+    /** Has one request in flight on each connection. Recognized only together with the version of its OffsetCommit. */
+    MAY_POOL_CONNECTIONS,
     /** Repeats IncrementalAlterConfigs after NOT_CONTROLLER. */
     REPEATS_REFUSED_SETTINGS,
     /** Sends one administrative request at a time. After a disconnect it discards the response, and does not reconnect. */

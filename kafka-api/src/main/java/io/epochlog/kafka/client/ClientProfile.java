@@ -13,6 +13,7 @@ import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_FAIL_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_KEEP_TIMESTAMPS;
+import static io.epochlog.kafka.client.ClientBehavior.MAY_POOL_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PIPELINES_CHANGES;
@@ -22,6 +23,7 @@ import static io.epochlog.kafka.client.ClientBehavior.OVERLOOKS_REFUSED_CHANGES;
 import static io.epochlog.kafka.client.ClientBehavior.PRESUMABLY_KEEPS_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
+import static io.epochlog.kafka.client.ClientBehavior.REPEATS_OFFSETS_WITHOUT_EPOCH;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_REFUSED_SETTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
@@ -33,6 +35,7 @@ import static io.epochlog.kafka.client.ClientBehavior.SPLITS_OVERSIZED_BATCHES;
 import static io.epochlog.kafka.client.ClientBehavior.SPREADS_CHANGES_OVER_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.TOLERATES_OMITTED_BROKERS;
 
+import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.TimestampEvidence;
 import java.util.EnumSet;
@@ -83,6 +86,12 @@ public final class ClientProfile {
                     matchName("apache-kafka-java")
                             .and(client -> client.software().version().matches("([4-9]|\\d\\d)\\..*")),
                     REPEATS_REFUSED_SETTINGS),
+            // The excluded client IDs are those of Kafka's tools and of the command line.
+            new Rule(
+                    matchName("apache-kafka-java")
+                            .and(matchClientId("adminclient-\\d+|" + OperatorProtocol.CLIENT_ID)
+                                    .negate()),
+                    REPEATS_OFFSETS_WITHOUT_EPOCH),
             // Java sends no name before version 2.4.
             new Rule(
                     matchName("").and(matchClientId("producer-\\d+|.*-StreamThread-.*-producer")),
@@ -100,6 +109,8 @@ public final class ClientProfile {
                             .or(matchName("")
                                     .and(matchClientId("sarama|aiokafka-.*").or(Client::resemblesAiokafka))),
                     OVERLOOKS_REFUSED_CHANGES),
+            // The Transport of kafka-go, which begins its connections like aiokafka.
+            new Rule(matchClientId("aiokafka-.*").negate().and(Client::resemblesAiokafka), MAY_POOL_CONNECTIONS),
             // KafkaJS.
             new Rule(
                     matchName("")

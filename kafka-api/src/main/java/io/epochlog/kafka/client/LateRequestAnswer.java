@@ -16,6 +16,9 @@ public record LateRequestAnswer(Errors error, boolean sendsResponse, boolean clo
 
     private static final int KAFKAJS_PRODUCE_VERSION = 7;
 
+    /** aiokafka and the {@code Conn} of kafka-go, which pipeline requests, send lower versions. */
+    private static final int KAFKA_GO_TRANSPORT_COMMIT_VERSION = 7;
+
     /** The highest versions of KafkaJS, for the requests that it does not repeat after a disconnect. */
     private static final Map<ApiKeys, Integer> KAFKAJS_VERSIONS =
             Map.of(ApiKeys.INIT_PRODUCER_ID, 1, ApiKeys.JOIN_GROUP, 5, ApiKeys.TXN_OFFSET_COMMIT, 1);
@@ -50,6 +53,13 @@ public record LateRequestAnswer(Errors error, boolean sendsResponse, boolean clo
     /** Returns whether the client sends such a request only after the response to the connection's previous one. */
     public static boolean isSynchronous(ApiKeys apiKey, ClientProfile profile) {
         return isAdministrative(apiKey) && profile.hasBehavior(ClientBehavior.SENDS_CHANGES_SYNCHRONOUSLY);
+    }
+
+    /** Returns whether the client sends nothing on the connection before it has the response to this request. */
+    public static boolean awaitsResponse(ApiKeys apiKey, short version, ClientProfile profile) {
+        return apiKey == ApiKeys.OFFSET_COMMIT
+                && version == KAFKA_GO_TRANSPORT_COMMIT_VERSION
+                && profile.hasBehavior(ClientBehavior.MAY_POOL_CONNECTIONS);
     }
 
     /**

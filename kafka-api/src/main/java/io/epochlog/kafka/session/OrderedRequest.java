@@ -37,6 +37,10 @@ public final class OrderedRequest implements RequestSource {
         if (retryKey != null) {
             origin.recordArrival(retryKey);
         }
+        if (LateRequestAnswer.awaitsResponse(apiKey, exchange.getVersion(), session.getProfile())) {
+            exchange.addResponseEditor(
+                    _ -> origin.raiseBounds(0, session.getContext().getLoop().getMonotonicNanos()));
+        }
         sender = new RequestSender(
                 origin.getConnectionId(),
                 LateRequestAnswer.isSynchronous(apiKey, session.getProfile())

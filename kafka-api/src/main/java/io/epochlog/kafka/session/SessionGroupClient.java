@@ -18,6 +18,11 @@ public final class SessionGroupClient implements GroupClient {
     }
 
     @Override
+    public boolean repeatsOffsetsWithoutEpoch() {
+        return session.getProfile().hasBehavior(ClientBehavior.REPEATS_OFFSETS_WITHOUT_EPOCH);
+    }
+
+    @Override
     public String getClientKey() {
         return session.getClientAddress().getHostAddress() + "/" + Objects.hashCode(session.getClientId());
     }

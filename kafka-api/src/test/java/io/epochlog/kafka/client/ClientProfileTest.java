@@ -42,6 +42,14 @@ final class ClientProfileTest {
                         ClientBehavior.LISTS_CONCURRENTLY);
     }
 
+    @ParameterizedTest
+    @CsvSource({"consumer-billing-1, true", "billing, true", "adminclient-1, false", "epochlog-cli, false"})
+    void takesCommitsOfJavaToolsForResets(String clientId, boolean mayBeConsumer) {
+        assertThat(ClientProfile.resolveProfile(new ClientProfile.Software("apache-kafka-java", "4.4.0"), clientId)
+                        .hasBehavior(ClientBehavior.REPEATS_OFFSETS_WITHOUT_EPOCH))
+                .isEqualTo(mayBeConsumer);
+    }
+
     @Test
     void grantsNoExemptionAndNoGuaranteeToUnknownSoftware() {
         assertThat(listBehaviors("ClickHouse", "25.1")).isEmpty();

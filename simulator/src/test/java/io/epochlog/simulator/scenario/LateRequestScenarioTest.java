@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -210,6 +211,56 @@ final class LateRequestScenarioTest {
         client.commitGroupOffset(1);
 
         assertThat(producer.fetchStableGroupOffset()).isEqualTo(expectedOffset);
+    }
+
+    /** The Transport of kafka-go has one request in flight on a connection. The other clients can have sent both commits at once. */
+    @ParameterizedTest
+    @CsvSource({"'', 1, 7, offset=3", "'', 1, 2, offset=2", "'', 0, 7, offset=2", "aiokafka-0.13, 1, 7, offset=2"})
+    void commitOfKafkaGoCountsAsOldAsPreviousResponseOfItsConnection(
+            String clientId, int firstCorrelationId, int version, String expectedOffset) {
+        KafkaTestClient pooled = connectPooledClient(clientId, firstCorrelationId);
+        commitOffset(2);
+        pooled.callApi(createCommit(1).setGroupId("other"), version);
+
+        pooled.sendRequest(createCommit(3), version);
+        scenario.runForMs(500);
+
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo(expectedOffset);
+    }
+
+    @Test
+    void commitOfKafkaGoKeepsChangeThatFollowsPreviousResponseOfItsConnection() {
+        KafkaTestClient abandoned = connectPooledClient("", 1);
+        abandoned.callApi(createCommit(1), 7);
+        commitOffset(2);
+
+        abandoned.sendRequest(createCommit(3), 7);
+        scenario.runForMs(500);
+
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=2");
+        assertThat(abandoned.isClosed()).isTrue();
+    }
+
+    /** It has the bytes and the timing of the abandoned commit above, and kafka-go does not repeat it. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void commitOfKafkaGoSucceedsOnPooledConnectionThatWasIdleDuringItsPreviousCommit() {
+        KafkaTestClient idle = connectPooledClient("", 1);
+        idle.callApi(createCommit(1), 7);
+        connectPooledClient("", 1).callApi(createCommit(2), 7);
+
+        idle.sendRequest(createCommit(3), 7);
+        scenario.runForMs(500);
+
+        assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=3");
+    }
+
+    private KafkaTestClient connectPooledClient(String clientId, int firstCorrelationId) {
+        KafkaTestClient client = producer.connectCoordinator();
+        client.clientId = clientId;
+        client.nextCorrelationId = firstCorrelationId;
+        client.callApi(new ApiVersionsRequestData(), 0);
+        return client;
     }
 
     @Test
@@ -443,7 +494,7 @@ final class LateRequestScenarioTest {
                 .keySet());
     }
 
-    private static ApiMessage createCommit(long offset) {
+    private static OffsetCommitRequestData createCommit(long offset) {
         return new OffsetCommitRequestData()
                 .setGroupId(GROUP_ID)
                 .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
