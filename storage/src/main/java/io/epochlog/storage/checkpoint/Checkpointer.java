@@ -70,7 +70,10 @@ public final class Checkpointer {
         schedule = new CheckpointSchedule(context, loader, wal);
         writer = loader.createCheckpointWriter();
         cleanup = new FileCleanup(context, fileIds::isAllocatedByThisProcess);
-        depthLimiter = new QueueDepthLimiter(wal.getProgress()::isSlow, context.metrics().limitedCheckpointBatches);
+        depthLimiter = new QueueDepthLimiter(
+                wal.getProgress()::isSlow,
+                context.loop()::getMonotonicNanos,
+                context.metrics().limitedCheckpointBatches);
         Checkpoint loaded = checkpoint;
         context.threads().getMaintenanceThread().execute(() -> cleanup.resumeCleanup(loaded));
     }

@@ -93,7 +93,7 @@ final class SlowDiskTest {
     }
 
     @Test
-    void checkpointWritesEveryLogInSmallBatchesOnlyWhileTheWalIsSlow() {
+    void checkpointBeginsWithSmallBatchesOnlyWhileTheWalIsSlow() {
         StoreFixture fixture = StoreFixture.startStore(1);
         fixture.appendEpoch(1, 1, 10);
         fixture.runCheckpoint();
@@ -107,7 +107,7 @@ final class SlowDiskTest {
         }
         fixture.node.stallLoops("wal", 100);
         fixture.runCheckpoint();
-        assertThat(fixture.getCount("limited_checkpoint_batches")).isEqualTo(6);
+        assertThat(fixture.getCount("limited_checkpoint_batches")).isEqualTo(2);
 
         fixture.restartAfterPowerLoss();
         for (int index = 1; index <= logCount; index++) {
