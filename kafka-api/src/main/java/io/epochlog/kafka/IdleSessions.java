@@ -20,10 +20,15 @@ final class IdleSessions {
     /** A ranking visits every connection, so it serves all evictions of this interval. */
     private static final long RANKING_INTERVAL_MS = 500;
 
-    /** A silent connection to a coordinator is that of a member whose group has moved, or of an idle transactional producer. */
-    private static final Comparator<Session> EVICTION_ORDER = Comparator.<Session, Boolean>comparing(
-                    session -> !session.getMetadataRequestState().isCoordinatorClient())
-            .thenComparingLong(Session::getIdleStartMs);
+    /**
+     * A copy of the sort key, which a network thread can change during the sort. A silent connection to a coordinator is that of
+     * a member whose group has moved, or of an idle transactional producer.
+     */
+    private record Candidate(Session session, boolean coordinatorClient, long idleStartMs) {}
+
+    private static final Comparator<Candidate> EVICTION_ORDER = Comparator.comparing(
+                    Candidate::coordinatorClient, Comparator.reverseOrder())
+            .thenComparingLong(Candidate::idleStartMs);
 
     private final EventLoop loop;
     private final SessionRegistry sessions;
@@ -44,14 +49,16 @@ final class IdleSessions {
         long maxIdleStartMs = loop.getMonotonicMs() - MIN_IDLE_MS;
         if (!ranked) {
             ranked = true;
-            sessions.listSessions().stream()
-                    .filter(session -> session.getIdleStartMs() <= maxIdleStartMs)
-                    .sorted(EVICTION_ORDER)
-                    .forEach(candidates::add);
             loop.scheduleMs(RANKING_INTERVAL_MS, () -> {
                 ranked = false;
                 candidates.clear();
             });
+            sessions.listSessions().stream()
+                    .map(session -> new Candidate(
+                            session, session.getMetadataRequestState().isCoordinatorClient(), session.getIdleStartMs()))
+                    .filter(candidate -> candidate.idleStartMs() <= maxIdleStartMs)
+                    .sorted(EVICTION_ORDER)
+                    .forEach(candidate -> candidates.add(candidate.session()));
         }
         while (!candidates.isEmpty()) {
             Session session = candidates.remove();

@@ -197,7 +197,12 @@ public final class KafkaApi {
 
     /** Closes the idle connection that is least likely to be used again, and returns whether there was one. */
     public boolean evictIdleSession() {
-        return idleSessions.evictSession();
+        try {
+            return idleSessions.evictSession();
+        } catch (RuntimeException failure) {
+            context.failureGuard().containUnlessStateIsAffected("close an idle connection", failure);
+            return false;
+        }
     }
 
     /** Returns for how long the oldest due response has waited. */

@@ -3,7 +3,10 @@ package io.epochlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.Topic;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -64,6 +67,24 @@ class IdleSessionsTest {
         resumed.callApi(new MetadataRequestData(), MetadataResponseData.class);
 
         assertThat(evictSession()).isFalse();
+    }
+
+    @Test
+    void ranksConnectionsWhoseInputArrivesDuringTheRanking() {
+        Random random = new Random(1);
+        List<TestClient> clients = new ArrayList<>();
+        for (int count = 0; count < 1_000; count++) {
+            clients.add(connectAndRequestMetadata());
+        }
+        Collections.shuffle(clients, random);
+        for (TestClient client : clients) {
+            client.callApi(new MetadataRequestData(), MetadataResponseData.class);
+            cluster.simulation.runForMs(1);
+            client.inputPending = () -> random.nextInt(4) == 0;
+        }
+        cluster.simulation.runForMs(6_000);
+
+        assertThat(evictSession()).isTrue();
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.epochlog.wire.ResponseDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -58,6 +59,7 @@ public class TestClient extends InProcessConnection {
     /** Those of the latest response. */
     public @Nullable List<byte[]> sharedBlocks;
 
+    public BooleanSupplier inputPending = () -> false;
     public boolean discardsResponses;
     public boolean outputStalled;
     public int inPlaceCount;
@@ -236,6 +238,11 @@ public class TestClient extends InProcessConnection {
     @Override
     public boolean deferIfTransportIsBehind(Runnable retryTask) {
         return transportBehind.test(retryTask);
+    }
+
+    @Override
+    public boolean hasPendingInput() {
+        return inputPending.getAsBoolean();
     }
 
     @Override
