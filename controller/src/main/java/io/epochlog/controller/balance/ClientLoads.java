@@ -11,6 +11,7 @@ import java.util.Map;
 final class ClientLoads {
     private static final long REPORT_EXPIRY_MS = 5 * ClientLoadReport.INTERVAL_MS / 2;
     private static final long MIN_SLOW_WAIT_MS = 250;
+    private static final long MAX_UNDERLOADED_WAIT_MS = 50;
 
     /** A broker is compared with the median, so a uniform overload makes none slow. */
     private static final int MIN_SLOW_WAIT_FACTOR = 3;
@@ -52,6 +53,20 @@ final class ClientLoads {
         return report.connectionsRefused()
                 || (report.uptimeMs() >= WARM_UP_MS
                         && report.responseWaitMs() >= Math.max(MIN_SLOW_WAIT_MS, MIN_SLOW_WAIT_FACTOR * medianWaitMs));
+    }
+
+    /** Returns whether the typical broker has CPU time to spare. */
+    boolean isClusterUnderloaded() {
+        return medianWaitMs < MAX_UNDERLOADED_WAIT_MS;
+    }
+
+    /** Returns whether the typical broker is slow itself, so that moving load would only move the overload. */
+    boolean isClusterOverloaded() {
+        return medianWaitMs >= MIN_SLOW_WAIT_MS;
+    }
+
+    boolean isFasterThanMedian(BrokerIncarnation broker) {
+        return getReport(broker).responseWaitMs() <= Math.max(MAX_UNDERLOADED_WAIT_MS, medianWaitMs);
     }
 
     /** Returns whether the broker is far enough from an overload to take more partitions. */

@@ -45,8 +45,9 @@ public final class LoadShedder {
     private static final int FIRST_SHARE_PERCENT = 15;
 
     private static final int MAX_STEP_COUNT = 4;
-    private static final int FIRST_EXCESS_PERCENT = 15;
-    private static final int STEP_EXCESS_PERCENT = 12;
+    private static final int FIRST_EXCESS_PERCENT = 20;
+    private static final int RESTRICTED_EXCESS_PERCENT = 10;
+    private static final int STEP_EXCESS_PERCENT = 10;
 
     /** Refused clients make no progress at all, so any imbalance is better. */
     private static final int UNLIMITED_EXCESS_PERCENT = 100_000;
@@ -59,12 +60,12 @@ public final class LoadShedder {
 
     private static final long MAX_HOLD_MS = 3_600_000;
 
-    /** The members' reconnections and Metadata requests come first. */
-    private static final long COORDINATOR_DELAY_MS = 5_000;
+    /** A second move of a group waits for the members' reconnections after the first. */
+    private static final long SEPARATION_DELAY_MS = 5_000;
 
     private static final long MIN_PLAN_INTERVAL_MS = 15_000;
     private static final long PLAN_TIMEOUT_MS = 15_000;
-    private static final int INITIAL_MOVE_COUNT = 32;
+    private static final int INITIAL_MOVE_COUNT = 80;
 
     private final LeaderElections elections;
     private final FailureDetector detector;
@@ -78,6 +79,7 @@ public final class LoadShedder {
     /** Plans run one at a time, so that each sees the result of the previous one. */
     private @Nullable Plan plan;
 
+    private Map<BrokerIncarnation, Integer> largeCounts = Map.of();
     private long nextReviewMs;
 
     public LoadShedder(
@@ -123,7 +125,10 @@ public final class LoadShedder {
         if (batch.getImage().getFeatureVersion() < FeatureVersion.V5) {
             return;
         }
-        if (nowMs >= nextReviewMs) {
+        // A new coordinator sheds at once, before the members arrive and while clients refresh their metadata anyway.
+        Map<BrokerIncarnation, Integer> newLargeCounts = coordinators.countLargePartitions(batch.getImage());
+        if (nowMs >= nextReviewMs || !newLargeCounts.equals(largeCounts)) {
+            largeCounts = newLargeCounts;
             nextReviewMs = nowMs + ClientLoadReport.INTERVAL_MS;
             reviewBrokers(batch, nowMs);
         }
@@ -144,27 +149,21 @@ public final class LoadShedder {
             return broker == null || !broker.identity().equals(identity);
         });
         boolean enabled = settings.movesPerBroker() > 0;
-        Map<BrokerIncarnation, Integer> largeCounts = coordinators.countLargePartitions(batch.getImage());
-        int maxMarkCount = liveBrokers.size() / BROKERS_PER_MARK;
-        // A mark stays while other brokers are down, since the coordinator has even less capacity for their partitions.
-        boolean keepsDedication =
+        // Failed brokers count, since a coordinator has even less capacity while they are down.
+        boolean canDedicate =
                 enabled && largeCounts.size() <= batch.getImage().getBrokers().size() / BROKERS_PER_MARK;
-        long remainingMarkCount = Math.max(1, maxMarkCount)
+        long remainingMarkCount = Math.max(1, liveBrokers.size() / BROKERS_PER_MARK)
                 - liveBrokers.stream()
                         .filter(broker ->
-                                broker.shedding() && !(keepsDedication && largeCounts.containsKey(broker.identity())))
+                                broker.shedding() && !(canDedicate && largeCounts.containsKey(broker.identity())))
                         .count();
         for (BrokerState broker : liveBrokers) {
             // The mark of an earlier activation may be that of an overload, which no report shows any more.
             History history = histories.computeIfAbsent(
                     broker.identity(), _ -> new History(broker.shedding() ? nowMs + MIN_HOLD_MS : 0));
             int largeCount = largeCounts.getOrDefault(broker.identity(), 0);
-            history.recordReview(
-                    largeCount,
-                    enabled && broker.acceptsLeadership() && clientLoads.isOverloaded(broker.identity()),
-                    nowMs);
-            history.dedicated =
-                    keepsDedication && largeCount > 0 && (broker.shedding() || largeCounts.size() <= maxMarkCount);
+            history.dedicated = canDedicate && largeCount > 0;
+            history.recordReview(largeCount, enabled && needsRelief(broker, history), nowMs);
             if (broker.shedding()) {
                 if (!history.dedicated && !history.isStepDue() && nowMs >= history.holdEndMs) {
                     setMark(batch, broker, false);
@@ -176,10 +175,18 @@ public final class LoadShedder {
                 history.beginHold(nowMs);
                 setMark(batch, broker, true);
             }
-            if (enabled && largeCount > 1 && nowMs >= history.largeCountChangeMs + COORDINATOR_DELAY_MS) {
+            if (enabled && largeCount > 1 && nowMs >= history.largeCountChangeMs + SEPARATION_DELAY_MS) {
                 separateGroups(batch, broker.identity());
             }
         }
+    }
+
+    private boolean needsRelief(BrokerState broker, History history) {
+        return broker.acceptsLeadership()
+                && clientLoads.isOverloaded(broker.identity())
+                && (history.dedicated
+                        || clientLoads.getReport(broker.identity()).connectionsRefused()
+                        || !clientLoads.isClusterOverloaded());
     }
 
     private boolean isOverloadCommon(List<BrokerState> liveBrokers) {
@@ -193,14 +200,13 @@ public final class LoadShedder {
     private void setMark(WriteBatch batch, BrokerState broker, boolean shedding) {
         batch.changeImage(new MetadataRecord.PutBroker(broker.withShedding(shedding)));
         ClientLoadReport report = clientLoads.getReport(broker.identity());
+        int largeCount = largeCounts.getOrDefault(broker.identity(), 0);
         long medianWaitMs = clientLoads.getMedianWaitMs();
         batch.addCommitCallback(() -> LOG.info(
-                "Broker {} {} shedding leaderships: memberCount={}, connectionsRefused={}, responseWaitMs={}, medianWaitMs={}",
+                "Broker {} {} shedding leaderships: largePartitionCount={}, connectionsRefused={}, responseWaitMs={}, medianWaitMs={}",
                 broker.identity(),
                 shedding ? "begins" : "ends",
-                report.memberCounts().values().stream()
-                        .mapToInt(Integer::intValue)
-                        .sum(),
+                largeCount,
                 report.connectionsRefused(),
                 report.responseWaitMs(),
                 medianWaitMs));
@@ -239,21 +245,35 @@ public final class LoadShedder {
         int stepCount = isStep ? history.beginStep(nowMs) : 0;
         boolean full = isStep && report.connectionsRefused();
         int sharePercent = full || history.dedicated ? 100 : Math.min(100, FIRST_SHARE_PERCENT << (stepCount - 1));
-        int maxExcessPercent = full
-                ? UNLIMITED_EXCESS_PERCENT
-                : FIRST_EXCESS_PERCENT + STEP_EXCESS_PERCENT * Math.max(0, stepCount - 1);
+        // Where all brokers are busy, a slow one passes load only to the faster half, and cannot raise their limit.
+        boolean restricted = !full && !history.dedicated && !clientLoads.isClusterUnderloaded();
+        int maxExcessPercent;
+        if (full) {
+            maxExcessPercent = UNLIMITED_EXCESS_PERCENT;
+        } else if (restricted) {
+            maxExcessPercent = RESTRICTED_EXCESS_PERCENT;
+        } else {
+            maxExcessPercent = FIRST_EXCESS_PERCENT + STEP_EXCESS_PERCENT * Math.max(0, stepCount - 1);
+        }
         SortedMap<PartitionId, Integer> receiverIds = new SheddingPlanner(
                         batch,
                         source.identity().brokerId(),
                         partitionLoads,
                         createMoveFilter(batch.getImage(), report, full),
-                        brokerId -> isReceiver(batch, brokerId))
+                        brokerId -> isReceiver(batch, brokerId)
+                                && (!restricted
+                                        || clientLoads.isFasterThanMedian(
+                                                batch.getBroker(brokerId).identity())))
                 .planMoves(sharePercent, maxExcessPercent);
         history.recordPlan(!receiverIds.isEmpty(), nowMs);
         if (!receiverIds.isEmpty()) {
             LOG.info(
-                    "Moving partitionCount={} for the shedding broker {}: sharePercent={}, responseWaitMs={}, connectionsRefused={}",
+                    "Moving partitionCount={}, and secondMoveCount={} among them, for the shedding broker {}: sharePercent={}, responseWaitMs={}, connectionsRefused={}",
                     receiverIds.size(),
+                    receiverIds.keySet().stream()
+                            .filter(partitionId -> !source.identity()
+                                    .equals(batch.getPartition(partitionId).leader()))
+                            .count(),
                     source.identity(),
                     sharePercent,
                     report.responseWaitMs(),
@@ -353,7 +373,7 @@ public final class LoadShedder {
             if (newLargeCount != largeCount) {
                 largeCount = newLargeCount;
                 largeCountChangeMs = nowMs;
-                nextPlanMs = nowMs + COORDINATOR_DELAY_MS;
+                nextPlanMs = nowMs;
                 planIntervalMs = MIN_PLAN_INTERVAL_MS;
             }
             overloadCount = Math.clamp(overloadCount + (overloaded ? 1 : -1), 0, OVERLOAD_REVIEW_COUNT);

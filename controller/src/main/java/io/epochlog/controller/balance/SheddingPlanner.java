@@ -4,6 +4,7 @@ import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.LeaderElections;
 import io.epochlog.controller.placement.ReplicaPlacer;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import java.util.ArrayList;
@@ -46,8 +47,11 @@ final class SheddingPlanner {
     /** Added to each partition's load, so that idle and unreported partitions are spread by count. */
     private final long baseLoad;
 
-    /** The mean load of the receivers and the source, if that shed nothing. */
+    /** The mean load of the receivers and the source if no broker shed anything, so that all marks together have one limit. */
     private final long meanLoad;
+
+    /** Whether a receiver's load is temporary, because some leadership is still to return to its preferred replica. */
+    private boolean returnPending;
 
     /** Only the partitions that {@code isMovable} accepts are planned, and only for brokers that {@code isReceiver} accepts. */
     SheddingPlanner(
@@ -74,7 +78,7 @@ final class SheddingPlanner {
         }
         long totalLoad = sumLoads(ledIds) + sumLoads(displacedIds);
         for (int brokerId : List.copyOf(loadsByBrokerId.keySet())) {
-            totalLoad += measureReceiver(brokerId, sourceId);
+            totalLoad += measureReceiver(brokerId);
         }
         meanLoad = totalLoad / (loadsByBrokerId.size() + 1);
         batch.countInputs(replicaIds.size() * (loadsByBrokerId.size() + 1));
@@ -82,7 +86,7 @@ final class SheddingPlanner {
 
     /**
      * Returns the new leaders of {@code sharePercent} of the source's load, as far as no receiver then exceeds the mean by {@code
-     * maxExcessPercent}. Displaced partitions also leave the receivers that have exceeded that limit since.
+     * maxExcessPercent}. Displaced partitions also leave the receivers that have exceeded that limit since, unless that is temporary.
      */
     SortedMap<PartitionId, Integer> planMoves(int sharePercent, int maxExcessPercent) {
         long maxLoad = meanLoad + meanLoad * maxExcessPercent / 100;
@@ -90,7 +94,7 @@ final class SheddingPlanner {
         for (List<PartitionId> block : groupByBlock(ledIds)) {
             remainingLoad -= remainingLoad > 0 ? planBlock(block, maxLoad) : 0;
         }
-        for (List<PartitionId> block : groupByBlock(displacedIds)) {
+        for (List<PartitionId> block : groupByBlock(returnPending ? List.of() : displacedIds)) {
             int leaderId = getLeaderId(batch.getPartition(block.getFirst()));
             long leaderLoad = loadsByBrokerId.getOrDefault(leaderId, 0L);
             if (leaderLoad > maxLoad
@@ -103,7 +107,7 @@ final class SheddingPlanner {
     }
 
     /** Counts also the partitions that will return to the broker, and returns its part of {@link #meanLoad}. */
-    private long measureReceiver(int brokerId, int sourceId) {
+    private long measureReceiver(int brokerId) {
         long totalLoad = 0;
         long ownLoad = 0;
         for (PartitionId partitionId : listReplicaIds(brokerId)) {
@@ -111,7 +115,14 @@ final class SheddingPlanner {
             int preferredId = partition.replicas().getFirst();
             if (getLeaderId(partition) == brokerId || preferredId == brokerId) {
                 totalLoad += getLoad(partitionId);
-                ownLoad += preferredId == sourceId ? 0 : getLoad(partitionId);
+                BrokerState preferred = batch.getBroker(preferredId);
+                boolean shed = preferredId != brokerId
+                        && preferred.live()
+                        && preferred.acceptsLeadership()
+                        && preferred.shedding();
+                ownLoad += shed ? 0 : getLoad(partitionId);
+                returnPending |=
+                        !shed && getLeaderId(partition) != preferredId && partitionLoads.getLoad(partitionId) > 0;
             }
         }
         loadsByBrokerId.put(brokerId, totalLoad);

@@ -54,7 +54,7 @@ final class LoadSheddingTest {
 
         assertThat(countLedPartitions(1)).isZero();
         assertThat(IntStream.rangeClosed(2, 10).mapToLong(this::countLedPartitions))
-                .allMatch(count -> count <= PARTITIONS_PER_BROKER * 1.15);
+                .allMatch(count -> count <= PARTITIONS_PER_BROKER * 1.2);
         assertThat(cluster.getError(new ControllerRequest.ElectPreferredLeader(new PartitionId(
                         dataTopicId,
                         assignments.stream().map(List::getFirst).toList().indexOf(1)))))
@@ -78,7 +78,8 @@ final class LoadSheddingTest {
 
         cluster.killBrokers(1);
         int epoch = cluster.getPartition(groupId).epoch();
-        runLoad(3);
+        runLoad(2);
+        assertThat(countLedPartitions(3)).as("the successor sheds at once").isLessThan(PARTITIONS_PER_BROKER);
         cluster.startBrokers(1);
         runLoad(40);
 
@@ -155,7 +156,7 @@ final class LoadSheddingTest {
         startCluster(5, List.of(List.of(1, 2, 3)));
         addGroup(0, LARGE_MEMBER_COUNT);
         runLoad(15);
-        assertThat(countLedPartitions(1)).as("the others take 15% more").isBetween(10L, 14L);
+        assertThat(countLedPartitions(1)).as("the others take 20% more").isBetween(4L, 9L);
 
         memberCounts.clear();
         runLoad(320);
@@ -167,7 +168,7 @@ final class LoadSheddingTest {
     @Test
     void slowBrokerShedsUntilItIsFastAndEachRepeatedMarkLastsLonger() {
         startCluster(10, List.of(List.of(1, 2, 3)));
-        waitMsByBrokerId = brokerId -> brokerId == 5 && countLedPartitions(5) > 16 ? 2_000 : 100;
+        waitMsByBrokerId = brokerId -> brokerId == 5 && countLedPartitions(5) > 16 ? 2_000 : 20;
 
         runLoad(20);
         assertThat(countLedPartitions(5)).isBetween(10L, 16L);
@@ -187,6 +188,7 @@ final class LoadSheddingTest {
         "10, 5000, 0, false, 0",
         "5, 5000, 0, false, 0",
         "2, 5000, 2000, false, 0",
+        "2, 5000, 300, false, 0",
         "4, 5000, 100, false, 2",
         "10, 0, 0, true, 0",
         "4, 0, 0, true, 2"
@@ -201,6 +203,34 @@ final class LoadSheddingTest {
         assertThat(listSheddingIds()).hasSize(expectedCount);
         assertThat(IntStream.rangeClosed(1, overloadedCount).mapToLong(this::countLedPartitions))
                 .allMatch(count -> count <= PARTITIONS_PER_BROKER);
+    }
+
+    @Test
+    void allMarksTogetherHaveOneLimitInABusyCluster() {
+        startCluster(10, List.of(List.of(1, 2, 3), List.of(2, 3, 4)));
+        addGroup(0, LARGE_MEMBER_COUNT);
+        addGroup(1, LARGE_MEMBER_COUNT);
+        waitMsByBrokerId = brokerId -> brokerId >= 9 ? 5_000 : 100;
+
+        runLoad(60);
+
+        assertThat(listSheddingIds()).containsExactly(1, 2, 9, 10);
+        assertThat(IntStream.rangeClosed(1, 10).mapToLong(this::countLedPartitions))
+                .allMatch(count -> count <= PARTITIONS_PER_BROKER * 1.2);
+    }
+
+    @Test
+    void briefOutageOfAReceiverMovesOnlyItsOwnPartitions() {
+        startCluster(10, List.of(List.of(1, 2, 3)));
+        addGroup(0, LARGE_MEMBER_COUNT);
+        runLoad(15);
+        long movedCount = cluster.getControllerCount(SHED_LEADERSHIPS);
+
+        cluster.sendRequest(new ControllerRequest.SetDraining(5, true));
+        runLoad(40);
+
+        assertThat(cluster.getControllerCount(SHED_LEADERSHIPS)).isEqualTo(movedCount);
+        assertThat(countLedPartitions(1)).isZero();
     }
 
     @Test
