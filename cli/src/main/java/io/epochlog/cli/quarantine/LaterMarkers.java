@@ -34,6 +34,10 @@ final class LaterMarkers {
         }
     }
 
+    static boolean isCommitMarker(RecordBatch controlBatch) {
+        return ControlRecordType.parse(controlBatch.iterator().next().key()) == ControlRecordType.COMMIT;
+    }
+
     Outcome getOutcome(LogPosition position) {
         return outcomesByPosition.getOrDefault(position, Outcome.UNKNOWN);
     }
@@ -46,7 +50,7 @@ final class LaterMarkers {
         if (!logBatch.isControlBatch()) {
             return outcomesByPosition.containsKey(position);
         }
-        boolean committed = ControlRecordType.parse(logBatch.iterator().next().key()) == ControlRecordType.COMMIT;
+        boolean committed = isCommitMarker(logBatch);
         outcomesByPosition.put(position, committed ? Outcome.PROBABLY_COMMITTED : Outcome.ABORTED);
         return committed;
     }

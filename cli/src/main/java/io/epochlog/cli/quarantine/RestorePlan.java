@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -79,7 +78,7 @@ final class RestorePlan {
         UNCOMMITTED,
         /**
          * No forced election removed it, only the log has a commit marker for it, a second copy may have been deleted or compacted, it would supersede a newer record of its
-         * key, an equal record was restored from a file that is not available, or an earlier run restored only later records of its batch.
+         * key, an equal record was restored from a file that is not available, or an earlier run restored only other records of its batch.
          */
         UNCERTAIN
     }
@@ -108,7 +107,7 @@ final class RestorePlan {
                 .toList();
         findCopies(orderedBatches);
         orderedBatches.stream()
-                .sorted(Comparator.comparing(this::isUncertain))
+                .sorted(Comparator.comparing(batch -> isUncertain(batch) || isRestoredInPart(batch)))
                 .forEachOrdered(batch -> classifyRecords(batch, includesUncertain));
     }
 
@@ -313,15 +312,13 @@ final class RestorePlan {
                         > quarantine.getGaps().skipForward(batch.divergenceOffset());
     }
 
+    /** The log does not show whether the earlier run omitted the other records as retried, deleted (R17) or uncertain. */
+    private boolean isRestoredInPart(RemovedBatch batch) {
+        return restoredRecordsByProducerId.containsKey(batch.restoreProducerId());
+    }
+
     private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
-        boolean isBatchUncertain = isUncertain(batch);
-        boolean isRestoredInPart = restoredRecordsByProducerId.containsKey(batch.restoreProducerId());
-        // R17: an earlier run can have omitted the records before this index as deleted, and they can have been
-        // undeleted since.
-        int firstRestoredIndex = IntStream.range(0, batch.recordCount())
-                .filter(index -> isRestoredInPart && getCopies(batch, index).restored)
-                .findFirst()
-                .orElse(0);
+        boolean isBatchUncertain = isUncertain(batch) || isRestoredInPart(batch);
         for (int index = 0; index < batch.recordCount(); index++) {
             RecordCopies copies = getCopies(batch, index);
             boolean mayBeRestored = batch.producerId() >= 0
@@ -335,11 +332,7 @@ final class RestorePlan {
                 status = Status.RETRIED;
             } else if (copies.restored) {
                 status = Status.RESTORED;
-            } else if (isRestoredInPart && index >= firstRestoredIndex) {
-                // The run that restored the batch's other records found another copy of this one.
-                status = Status.RETRIED;
-            } else if ((isBatchUncertain || mayBeRestored || index < firstRestoredIndex || maySupersedeNewerRecord)
-                    && !includesUncertain) {
+            } else if ((isBatchUncertain || mayBeRestored || maySupersedeNewerRecord) && !includesUncertain) {
                 status = Status.UNCERTAIN;
             } else {
                 status = Status.MISSING;

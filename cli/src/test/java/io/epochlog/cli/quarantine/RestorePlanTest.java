@@ -527,6 +527,45 @@ final class RestorePlanTest {
     }
 
     @Test
+    void uncertainRecordOfPartlyRestoredBatchIsRestoredWithConsent() throws IOException {
+        compacted = true;
+        log.add(createBatch(5, GAP_END, 0, 9, "b=2"));
+        QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "a=1", "b=1", "c=1"));
+        restoreRecords(file);
+        assertThat(restoreRecords(file).countRecords(RestorePlan.Status.UNCERTAIN))
+                .isOne();
+
+        new RestorePlan(readQuarantine(file), target, compacted, true).appendMissingRecords();
+        restoreRecords(file);
+        assertThat(listValues()).containsExactly("b=2", "a=1", "c=1", "b=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"aborted", "committed", "open"})
+    void onlyAbortedRecordIsNoNewerValue(String outcome) throws IOException {
+        compacted = true;
+        log.add(createTransactionalBatch(GAP_END, 0, "a=2"));
+        if (!outcome.equals("open")) {
+            log.add(createMarker(GAP_END + 1, outcome.equals("committed")));
+        }
+        restoreRecords(createFile(createBatch(1, 3, -1, -1, "a=1")));
+        assertThat(listValues().contains("a=1")).isEqualTo(outcome.equals("aborted"));
+    }
+
+    @Test
+    void recordBetweenTwoElectionsIsOlderThanThoseThatTheSecondRemoved() throws IOException {
+        compacted = true;
+        log.add(createBatch(5, GAP_END, -1, -1, "b=1"));
+        history = List.of(new EpochEntry(1, 0), new EpochEntry(5, 3), new EpochEntry(7, GAP_END + 1));
+        laterGaps.add(new OffsetGap(7, GAP_END + 1, 2 * GAP_END, 0));
+        PartitionQuarantine quarantine = readQuarantine(
+                createFile(createBatch(1, 3, -1, -1, "b=0")), createFile(createBatch(5, GAP_END + 1, -1, -1, "b=2")));
+        RestorePlan plan = new RestorePlan(quarantine, target, compacted, false);
+        assertThat(plan.countRecords(RestorePlan.Status.MISSING)).isOne();
+        assertThat(plan.countRecords(RestorePlan.Status.UNCERTAIN)).isOne();
+    }
+
+    @Test
     void recordWhoseKeyIsWrittenDuringTheRestoreIsUncertain() throws IOException {
         compacted = true;
         concurrentValues = List.of("a=2", "c=2").iterator();
@@ -584,15 +623,9 @@ final class RestorePlanTest {
         return result;
     }
 
-    private static ByteBuffer createTransactionalBatch(long offset, int producerEpoch, String value) {
+    private ByteBuffer createTransactionalBatch(long offset, int producerEpoch, String value) {
         return MemoryRecords.withTransactionalRecords(
-                        offset,
-                        Compression.NONE,
-                        PRODUCER_ID,
-                        (short) producerEpoch,
-                        0,
-                        1,
-                        new SimpleRecord(1, Utils.utf8(value)))
+                        offset, Compression.NONE, PRODUCER_ID, (short) producerEpoch, 0, 1, createRecord(value))
                 .buffer();
     }
 
@@ -639,13 +672,15 @@ final class RestorePlanTest {
         return new InMemoryFile(List.of(batches));
     }
 
-    /** A {@code producerEpoch} of -1 gives a batch without a producer ID. On a compacted topic, the first character of a value is its key. */
+    /** On a compacted topic, the first character of a value is its key. */
+    private SimpleRecord createRecord(String value) {
+        return new SimpleRecord(1, compacted ? Utils.utf8(value.substring(0, 1)) : null, Utils.utf8(value));
+    }
+
+    /** A {@code producerEpoch} of -1 gives a batch without a producer ID. */
     private ByteBuffer createBatch(
             int leaderEpoch, long baseOffset, int producerEpoch, int firstSequence, String... values) {
-        SimpleRecord[] records = Stream.of(values)
-                .map(value ->
-                        new SimpleRecord(1, compacted ? Utils.utf8(value.substring(0, 1)) : null, Utils.utf8(value)))
-                .toArray(SimpleRecord[]::new);
+        SimpleRecord[] records = Stream.of(values).map(this::createRecord).toArray(SimpleRecord[]::new);
         return MemoryRecords.withIdempotentRecords(
                         baseOffset,
                         Compression.NONE,
