@@ -15,7 +15,7 @@ import java.util.Set;
 
 /**
  * R16: after a recovery, two reports of a lost log also fit an ISR that lost acknowledged records, so the partition needs a forced
- * election. R8: so does one whose forced leader lost its disk before its emptied follower had rejoined the ISR.
+ * election. R8: so does one whose forced leader lost its disk before its emptied follower had rejoined the ISR, or failed before its epoch started.
  * This operator forces it only if an earlier one can have emptied the second log, or if the logs are ambiguous, and only if it exempts no record from the checks.
  */
 record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker) {
@@ -38,7 +38,9 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 ? state.hasOutdatedMember() && areLogsAmbiguous(state, listLogs(partitionId, brokers))
                 : lostLogCount >= 2
                         && state.lastForcedEpoch() >= 0
-                        && (state.hasRecoveredMember() || isForcedIsrLost(partitionId, state, brokers));
+                        && (state.hasRecoveredMember()
+                                || state.isForcedElectionPending()
+                                || isForcedIsrLost(partitionId, state, brokers));
         if (needsElection && isHighestLogComplete(partitionId, brokers)) {
             int senderId = brokers.getFirst().getBrokerId();
             ForcedElectionFault.declareReplacedProcessesStopped(cluster, senderId);
