@@ -40,6 +40,9 @@ public final class HourlyBilling {
             }
         });
         Runtime.getRuntime().addShutdownHook(new Thread(streams::close));
+        // After a restore of the cluster, the local state can contain charges that the committed offsets precede.
+        // Streams rebuilds it from the changelog.
+        streams.cleanUp();
         streams.start();
     }
 

@@ -342,6 +342,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A restore made a part of a transaction visible](bug-restore-commits-part-of-transaction.md)
 - [A restore discarded the only copy of an object that the bucket had lost](bug-restore-discards-only-copy-of-lost-object.md)
 - [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
+- [A restore moved offsets below a stored position](bug-restore-moves-offsets-back.md)
 - [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)
 - [`quarantine restore` overwrote a key that was updated while it ran](bug-restore-overwrites-concurrent-update.md)
 - [A restored cluster used offsets again](bug-restore-reuses-offsets.md)
@@ -386,6 +387,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A KIP-848 member kept a regular expression that it did not use](bug-static-member-inherits-regex.md)
 - [A static member that missed a rebalance kept its position in a deleted topic](bug-static-member-misses-rebalance-after-recreation.md)
 - [Disks that their proof files showed to be old were elected](bug-store-behind-proof-elected.md)
+- [Kafka Streams charged records twice after a restore](bug-streams-state-outlives-restore.md)
 - [A lookup by time on a hung disk stalled a consumer for 30 s](bug-time-lookup-on-hung-disk.md)
 - [A timer from before two migrations expelled a live member](bug-timer-survives-migration.md)
 - [`cluster top` stalled in an outage, and then showed no groups](bug-top-stalls-in-outage.md)
@@ -393,6 +395,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A trailing comment became part of a rack's name](bug-trailing-comment-in-rack.md)
 - [A transaction committed after its first records were deleted (L8)](bug-transaction-commits-without-deleted-records.md)
 - [A transaction committed without a refused batch](bug-transaction-commits-without-refused-batch.md)
+- [A transaction stayed open after a restore with `--ignore-uploads`](bug-transaction-open-after-ignored-uploads.md)
 - [A transaction was aborted in the log and committed in the bucket](bug-transaction-outcome-differs-between-tiers.md)
 - [`transaction list` and `transaction abort` missed a transaction with only offsets](bug-transaction-with-only-offsets-not-listed.md)
 - [A partition refused a Java producer after 1,024 transactions without it](bug-transactional-producer-refused-after-1024-epochs.md)
@@ -404,6 +407,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A KIP-848 partition had two owners](bug-unacknowledged-partition-released.md)
 - [An unassigned replica ended its broker if its log start was inside a batch](bug-unassigned-replica-log-start.md)
 - [An unassigned replica deletes a removed tail without quarantine](bug-unassigned-tail-without-lineage.md)
+- [`--include-uncertain` counted an unrestored record as retried](bug-uncertain-record-counted-as-retried.md)
 - [Unclean elections discarded more than the operator had asked for (L13, L14)](bug-unclean-election-discards-needlessly.md)
 - [Two undecidable retries were guessed instead of refused (U1, U4)](bug-undecidable-retries-were-guessed.md)
 - [An undeletion gave a group offsets that it had never committed](bug-undeletion-invents-offsets.md)

@@ -62,7 +62,7 @@ public final class ControlPlaneBenchmark {
         Reassignments reassignments = new Reassignments(metrics, elections, _ -> false, (_, _) -> false);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
-        proposals = new ProposalHandler(metrics, 64, elections, new RecoveryElections(elections), reassignments, detector, firstOffsets);
+        proposals = new ProposalHandler(metrics, 64, elections, new RecoveryElections(elections, () -> 0), reassignments, detector, firstOffsets);
         String prefix = "io.epochlog.controller.client.";
         store = createObject(prefix + "MetadataStore", runtime, (Runnable) () -> {});
         if (getClass().getClassLoader().getResource(prefix.replace('.', '/') + "DecoderQueue.class") == null) {

@@ -149,7 +149,7 @@ final class ActiveController {
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
         reassignmentOperations = new ReassignmentOperations(
                 settings.limits(), this::createPlacer, detector::isDiskFull, reassignments, membership);
-        recoveries = new RecoveryElections(elections);
+        recoveries = new RecoveryElections(elections, runtime.loop()::getWallClockMs);
 
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(

@@ -71,7 +71,7 @@ public final class ControllerWarmUp {
         elections = new LeaderElections(metrics, detector::isSuspect, detector::isDiskFull);
         Reassignments reassignments = new Reassignments(metrics, elections, _ -> true, detector::isDiskFull);
         membership = new BrokerMembership(metrics, detector, exits, elections, reassignments);
-        RecoveryElections recoveries = new RecoveryElections(elections);
+        RecoveryElections recoveries = new RecoveryElections(elections, () -> 0);
         firstOffsets = new FirstOffsets(detector::getObservedMs);
         proposals = new ProposalHandler(
                 metrics,

@@ -13,7 +13,7 @@ import io.epochlog.runtime.codec.Since;
  * @param deletedOffset an operator had deleted the records below this offset before the election, so they are not restored
  *     from quarantine
  * @param uploadsIgnored S19: the operator has preferred the elected log to the uploaded records that it lacks
- * @param restore R16: no election was forced, but the logs can be from a backup, whose cluster has used later offsets
+ * @param restore R16: the election has removed no record, but the logs can be from a backup, whose cluster has used later offsets
  */
 public record OffsetGap(
         int epoch,
@@ -51,8 +51,8 @@ public record OffsetGap(
         return new OffsetGap(epoch, startOffset, endOffset, newDeletedOffset, uploadsIgnored, restore);
     }
 
-    public OffsetGap markUploadsIgnored() {
-        return new OffsetGap(epoch, startOffset, endOffset, deletedOffset, true, restore);
+    public OffsetGap markUploadsIgnored(boolean isRestore) {
+        return new OffsetGap(epoch, startOffset, endOffset, deletedOffset, true, isRestore);
     }
 
     public OffsetGap withEndOffset(long newEndOffset) {

@@ -1,10 +1,16 @@
 package io.epochlog.metadata;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Offset arithmetic over a partition's gaps. They are in epoch order, and can overlap or be adjacent. */
 public record OffsetGaps(List<OffsetGap> gaps) {
     public static final OffsetGaps NONE = new OffsetGaps(List.of());
+
+    /** Applications seek a little past the log end, or to a maximum value, to get OFFSET_OUT_OF_RANGE. */
+    private static final long MIN_ABANDONED_DISTANCE = 1_000_000;
+
+    private static final long MAX_REACHABLE_OFFSET = (1L << 53) - 1;
 
     public boolean isEmpty() {
         return gaps.isEmpty();
@@ -22,12 +28,24 @@ public record OffsetGaps(List<OffsetGap> gaps) {
 
     /** Returns the epoch of the last restore gap, or -1. */
     public int findLastRestoreEpoch() {
+        OffsetGap gap = findLastRestoreGap();
+        return gap == null ? -1 : gap.epoch();
+    }
+
+    public @Nullable OffsetGap findLastRestoreGap() {
         for (int index = gaps.size() - 1; index >= 0; index--) {
             if (gaps.get(index).restore()) {
-                return gaps.get(index).epoch();
+                return gaps.get(index);
             }
         }
-        return -1;
+        return null;
+    }
+
+    /** R16: returns whether {@code position} presumably follows a gap of a history that a restore has abandoned. */
+    public boolean isAbandonedPosition(long position, long logEndOffset) {
+        return findLastRestoreGap() != null
+                && position < MAX_REACHABLE_OFFSET
+                && position >= Math.max(logEndOffset, getMinRecordOffset()) + MIN_ABANDONED_DISTANCE;
     }
 
     /** Returns the offset at which the partition began. Lower offsets belong to deleted topics of the same name. */
@@ -76,6 +94,11 @@ public record OffsetGaps(List<OffsetGap> gaps) {
     /** Returns whether {@code position} is past the start of a gap, where only a removed record can have led a consumer. */
     public boolean isDiverged(long position) {
         return skipForward(position) > position && skipBackward(position) < position;
+    }
+
+    /** Returns whether a consumer at {@code position} has read records that were removed at a gap, or records of a deleted topic. */
+    public boolean followsRemovedRecords(long position) {
+        return isDiverged(position) || (position > 0 && isPredecessorPosition(position));
     }
 
     /** Returns the offset from which forced elections removed the records of {@code epoch}, or {@code Long.MAX_VALUE}. */

@@ -184,7 +184,9 @@ public record PartitionState(
 
     /** S19: returns whether the pending forced election prefers the leader's log to the bucket. */
     public boolean areUploadsIgnored() {
-        List<OffsetGap> forcedGaps = getGaps().listWithoutRestores();
+        List<OffsetGap> forcedGaps = offsetGaps.stream()
+                .filter(gap -> gap.uploadsIgnored() || !gap.restore())
+                .toList();
         return isForcedElectionPending()
                 && !forcedGaps.isEmpty()
                 && forcedGaps.getLast().uploadsIgnored();

@@ -96,11 +96,11 @@ public final class PartitionTransitions {
     }
 
     /**
-     * R16: precedes an election among logs that can be from a backup. Two restores of one backup have equal disks, so only {@code randomOffsetCount}
+     * R16: precedes an election among logs that can be from a backup. Two restores of one backup have equal disks, so only {@code extraOffsetCount}
      * separates their offsets.
      */
-    static PartitionState addRestoreGap(PartitionState state, long randomOffsetCount) {
-        long endOffset = Math.addExact(computeOffsetBound(state), randomOffsetCount);
+    static PartitionState addRestoreGap(PartitionState state, long extraOffsetCount) {
+        long endOffset = Math.addExact(computeOffsetBound(state), extraOffsetCount);
         OffsetGap gap = new OffsetGap(
                 Math.incrementExact(state.epoch()), endOffset, endOffset, state.getVisibleStartOffset(), false, true);
         return changeGaps(
@@ -108,10 +108,14 @@ public final class PartitionTransitions {
                 Stream.concat(state.offsetGaps().stream(), Stream.of(gap)).toList());
     }
 
-    /** S19: records the operator's choice in the gap of the forced election that {@code state} has just had. */
-    static PartitionState ignoreUploads(PartitionState state) {
+    /**
+     * S19: records the operator's choice in the gap of the forced election that {@code state} has just had.
+     *
+     * @param keepsRestoredLog whether that election only confirms the leader that a recovery has elected, and so removes no record
+     */
+    static PartitionState ignoreUploads(PartitionState state, boolean keepsRestoredLog) {
         List<OffsetGap> gaps = new ArrayList<>(state.offsetGaps());
-        gaps.add(gaps.removeLast().markUploadsIgnored());
+        gaps.add(gaps.removeLast().markUploadsIgnored(keepsRestoredLog));
         return changeGaps(state, List.copyOf(gaps));
     }
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,14 +44,16 @@ public final class RecoveryElections {
     private static final int LOST_EPOCH_COUNT = 1 << 14;
 
     private final LeaderElections elections;
+    private final LongSupplier wallClockMs;
 
     private final Map<PartitionId, Map<Integer, Report>> reports = new HashMap<>();
     private final Map<PartitionId, Map<Integer, IncompleteLog>> incompleteLogs = new HashMap<>();
     private final Set<PartitionId> ambiguousPartitionIds = new HashSet<>();
     private final Set<List<Integer>> loggedMovedBrokerIds = new HashSet<>();
 
-    public RecoveryElections(LeaderElections elections) {
+    public RecoveryElections(LeaderElections elections, LongSupplier wallClockMs) {
         this.elections = elections;
+        this.wallClockMs = wallClockMs;
     }
 
     /** Returns whether {@code proposal} only describes its sender's log for an election. */
@@ -254,11 +257,14 @@ public final class RecoveryElections {
                     ControllerError.INVALID_REQUEST,
                     "--ignore-uploads needs feature version 5; run 'epochlog cluster finalize-upgrade'");
         }
+        PartitionState previous = RequestException.requirePartition(batch.getImage(), request.partitionId());
         electForcedLeader(batch, request);
         if (request.ignoresUploads()) {
+            // With a leader, only that leader can be forced. The gap of an earlier forced election keeps its meaning.
+            boolean keepsRestoredLog = previous.leader() != null && previous.isRestorePending();
             batch.putPartition(
                     request.partitionId(),
-                    PartitionTransitions.ignoreUploads(batch.getPartition(request.partitionId())));
+                    PartitionTransitions.ignoreUploads(batch.getPartition(request.partitionId()), keepsRestoredLog));
         }
     }
 
@@ -482,7 +488,7 @@ public final class RecoveryElections {
                 .filter(Report::continuous)
                 .count();
         skipLostEpochs(batch, partitionId);
-        RestoreGaps.addGapIfRequired(batch, partitionId, continuousCount);
+        RestoreGaps.addGapIfRequired(batch, partitionId, continuousCount, wallClockMs.getAsLong());
         reports.remove(partitionId);
         elections.electLeader(batch, partitionId, leader, kind);
     }

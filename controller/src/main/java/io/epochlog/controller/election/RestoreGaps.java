@@ -8,17 +8,22 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
-import java.util.SplittableRandom;
 
 /**
  * R16: a recovery cannot distinguish restarted brokers from restored ones, whose cluster has used later offsets since the backup. It assumes a
  * restore, and leaves an offset gap, unless the processes of all replicas but one have served the partition.
  */
 final class RestoreGaps {
+    /** Exceeds the average rate of one partition, so that a later restore of one backup begins above the records of an earlier one. */
+    private static final long OFFSETS_PER_MS = 5_000;
+
+    /** 55 hours. Each replica stores 28 KB of gap batches for 10^12 offsets. */
+    private static final long MAX_AGE_MS = OffsetGap.OFFSET_INCREMENT / OFFSETS_PER_MS;
+
     private RestoreGaps() {}
 
     /** Precedes each recovery election and forced election. {@code continuousCount} replicas have reported that they are continuous. */
-    static void addGapIfRequired(WriteBatch batch, PartitionId partitionId, long continuousCount) {
+    static void addGapIfRequired(WriteBatch batch, PartitionId partitionId, long continuousCount, long wallClockMs) {
         MetadataImage image = batch.getImage();
         PartitionState partition = batch.getPartition(partitionId);
         int generationEpoch = Generations.getFirstEpoch(image.getGeneration());
@@ -32,11 +37,9 @@ final class RestoreGaps {
                         .isInternal()) {
             return;
         }
-        // The ID of an activation is random.
-        SplittableRandom random = new SplittableRandom(image.getHistory().getActivationId());
+        // The checkpoint is equal in all restores of one backup, and only the wall clock orders those.
+        long ageMs = Math.floorMod(wallClockMs - image.getRetentionCheckpoint().timeMs(), MAX_AGE_MS);
         batch.addBarrier();
-        batch.putPartition(
-                partitionId,
-                PartitionTransitions.addRestoreGap(partition, random.nextLong(OffsetGap.OFFSET_INCREMENT)));
+        batch.putPartition(partitionId, PartitionTransitions.addRestoreGap(partition, 1 + ageMs * OFFSETS_PER_MS));
     }
 }

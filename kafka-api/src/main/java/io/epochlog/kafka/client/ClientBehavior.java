@@ -62,6 +62,8 @@ public enum ClientBehavior {
     SKIPS_LINGER_WITHOUT_BUFFERS,
     /** Can send a Produce request without batches while it waits for other responses, and takes nothing from its response. */
     SENDS_EMPTY_PRODUCE,
+    /** Fetches without an epoch from the checkpoint of a local state, and discards that state only after OFFSET_OUT_OF_RANGE. */
+    RESTORES_LOCAL_STATE,
     /** Reports a group once if several brokers list it. */
     MERGES_LISTINGS,
     /** Its applications do not take the broker that lists a group for its coordinator. Requires {@link #MERGES_LISTINGS}. */

@@ -25,6 +25,7 @@ import static io.epochlog.kafka.client.ClientBehavior.PROBES_VERSIONS;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_OFFSETS_WITHOUT_EPOCH;
 import static io.epochlog.kafka.client.ClientBehavior.REPEATS_REFUSED_SETTINGS;
+import static io.epochlog.kafka.client.ClientBehavior.RESTORES_LOCAL_STATE;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_EVERY_BATCH;
 import static io.epochlog.kafka.client.ClientBehavior.RETRIES_IN_ORDER;
 import static io.epochlog.kafka.client.ClientBehavior.RETURNS_TO_LEADER;
@@ -138,6 +139,8 @@ public final class ClientProfile {
                     HANGS_AFTER_DISCONNECT),
             // kafka-python and @platformatic/kafka name themselves only on their first connection.
             new Rule(matchName("").and(matchClientId("sarama").negate()), MAY_KEEP_TIMESTAMPS),
+            // The changelog reader of Kafka Streams.
+            new Rule(matchClientId(".*-restore-consumer"), RESTORES_LOCAL_STATE),
             // A source connector of Kafka Connect.
             new Rule(matchClientId("connector-producer-.*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),

@@ -94,6 +94,10 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
 
         RackRouting getRackRouting();
 
+        boolean restoresLocalState();
+
+        Errors selectRangeError(FetchCursor cursor, PartitionLeader leader);
+
         /** The consumer asked for a position that is {@code recordCount} records below the log start. */
         void handleExpiredPosition(FetchCursor cursor, long recordCount);
     }
@@ -346,6 +350,12 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
     private void checkDivergence(
             PartitionLeader checkedLeader, CompletionBarrier barrier, DivergedPositions divergedPositions) {
         gaps = checkedLeader.getGaps();
+        if (gaps.followsRemovedRecords(fetchOffset) && listener.restoresLocalState()) {
+            // The state holds records that the log lacks, so it must be rebuilt.
+            setError(Errors.OFFSET_OUT_OF_RANGE);
+            setLogBounds(checkedLeader);
+            return;
+        }
         if (lastFetchedEpoch < 0) {
             withholdIfDiverged(checkedLeader, divergedPositions);
             if (!tryRedirectToFollower(checkedLeader)) {
@@ -609,7 +619,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
                 if (gaps.isPredecessorPosition(fetchOffset)) {
                     readOffset = checkedLeader.getVisibleStartOffset();
                 } else {
-                    setError(Errors.OFFSET_OUT_OF_RANGE);
+                    setError(listener.selectRangeError(this, checkedLeader));
                     setLogBounds(checkedLeader);
                 }
             }

@@ -1,15 +1,20 @@
 package io.epochlog.kafka.fetch;
 
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.codec.FetchRequestReader;
 import io.epochlog.kafka.codec.FetchResult;
 import io.epochlog.kafka.common.CompletionBarrier;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.RefusalLog;
 import io.epochlog.kafka.session.Session;
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.Topic;
+import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.ReadableReplica;
 import io.epochlog.runtime.Prefetchable;
 import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -180,6 +185,30 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
     @Override
     public boolean isRetryAfterRedirect() {
         return retryAfterRedirect;
+    }
+
+    @Override
+    public boolean restoresLocalState() {
+        return connection.getProfile().hasBehavior(ClientBehavior.RESTORES_LOCAL_STATE);
+    }
+
+    /** R16: a client drops the records below its position, and OFFSET_OUT_OF_RANGE makes it skip to the log end. */
+    @Override
+    public Errors selectRangeError(FetchCursor cursor, PartitionLeader leader) {
+        long offset = cursor.getOffset();
+        OffsetGaps gaps = leader.getGaps();
+        if (restoresLocalState()
+                || !gaps.isAbandonedPosition(offset, leader.getLog().getLogEndOffset())) {
+            return Errors.OFFSET_OUT_OF_RANGE;
+        }
+        context.refusals()
+                .recordRefusal(
+                        RefusalLog.Kind.ABANDONED_POSITION,
+                        () -> "refused a Fetch of partition=" + leader.getPartitionId() + " at offset=" + offset
+                                + ", which is from before a restore; the restored cluster's records begin at offset="
+                                + Objects.requireNonNull(gaps.findLastRestoreGap())
+                                        .endOffset());
+        return Errors.POLICY_VIOLATION;
     }
 
     @Override

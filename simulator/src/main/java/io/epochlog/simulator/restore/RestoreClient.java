@@ -14,7 +14,9 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -83,6 +85,20 @@ public final class RestoreClient {
             offset = fetchRecords(offset, readsCommitted, values);
         }
         return values;
+    }
+
+    /** Returns the first result of a Fetch at {@code offset} that has no retriable error. {@code lastFetchedEpoch} can be -1. */
+    public FetchResponseData.PartitionData fetchOnce(long offset, int lastFetchedEpoch) {
+        FetchRequestData request = ReadCommittedActor.createFetch(restorable.getPartitionId(), offset, 1);
+        request.topics().getFirst().partitions().getFirst().setLastFetchedEpoch(lastFetchedEpoch);
+        FetchResponseData response = callBroker(
+                restorable::findLeaderId,
+                request,
+                17,
+                candidate ->
+                        !(Errors.forCode(getPartition(candidate).errorCode()).exception()
+                                instanceof RetriableException));
+        return getPartition(response);
     }
 
     /** Adds the records of one Fetch to {@code values}, and returns the offset after them. */

@@ -58,6 +58,23 @@ final class ForcedElectionScenarioTest {
     }
 
     @Test
+    void streamsCheckpointAfterRemovedRecordsIsOutOfRange() {
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
+        KafkaTestClient client = scenario.connectClient(C);
+        client.clientId = "billing-1-StateUpdater-1-restore-consumer";
+        assertThat(client.fetchRecords(8, -1, scenario.getState().epoch())).isEqualTo("OFFSET_OUT_OF_RANGE");
+
+        scenario.commitRecords(C, 2);
+
+        assertThat(client.fetchRecords(4, -1)).isEqualTo("OFFSET_OUT_OF_RANGE");
+        assertThat(client.fetchRecords(0, -1)).isEqualTo("offsets=[0, 1, 2]");
+        assertThat(List.of(3L, GAP_END))
+                .extracting(offset -> client.fetchRecords(offset, -1))
+                .containsOnly(NEW_RECORDS);
+    }
+
+    @Test
     void divergedPositionIsWithheldUntilTheNextEpoch() {
         scenario.forceElection(2, C, A, B);
         scenario.recoverBrokers(A, B);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,42 @@ final class RestoredHistoryTest {
 
         assertThat(client.produceRecords(20))
                 .doesNotContainKeys(firstValues.keySet().toArray(Long[]::new));
+    }
+
+    @Test
+    void eachRestoreOfOneBackupBeginsAboveThePreviousOne() {
+        startCluster(Map.of(), false);
+        Backup backup = restorable.createBackup();
+        long position = 0;
+
+        for (int count = 0; count < 6; count++) {
+            restoreBackup(backup);
+            NavigableMap<Long, String> values = client.produceRecords(2);
+            assertThat(client.readRecords(position, false)).isEqualTo(values);
+            position = values.lastKey() + 1;
+        }
+    }
+
+    @Test
+    void positionAfterGapsOfAbandonedHistoryIsRefusedInsteadOfReset() {
+        startCluster(Map.of(), false);
+        produceRecords(5);
+        Backup backup = restorable.createBackup();
+        restoreBackup(backup);
+        restoreBackup(restorable.createBackup());
+        long position = client.produceRecords(1).lastKey() + 1;
+        int epoch = restorable.getState().epoch();
+
+        restoreBackup(backup);
+        long endOffset = client.produceRecords(1).lastKey() + 1;
+
+        assertThat(client.fetchOnce(position, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+        assertThat(client.fetchOnce(position, epoch).divergingEpoch().endOffset())
+                .isEqualTo(5);
+        assertThat(List.of(endOffset + 1_000, Long.MAX_VALUE))
+                .extracting(
+                        offset -> Errors.forCode(client.fetchOnce(offset, -1).errorCode()))
+                .containsOnly(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
@@ -243,6 +280,28 @@ final class RestoredHistoryTest {
         restorable.forceElection(true);
         restorable.awaitHealth();
         client.initProducer("transfer", 2);
+        produceRecords(1);
+
+        assertBothTiersHaveExpectedRecords();
+    }
+
+    /** In protocol version 1, the producer's identity does not distinguish its second transaction from the first. */
+    @ParameterizedTest(name = "protocolVersion={0}")
+    @ValueSource(ints = {1, 2})
+    void transactionThatIsOpenInBackupIsAbortedAfterUploadsAreIgnored(int protocolVersion) {
+        startCluster(UPLOADS, false);
+        RestoreClient.Producer transfer = client.initProducer("transfer", protocolVersion);
+        expectedValues.putAll(transfer.produceRecord());
+        transfer.endTransaction(true);
+        transfer.produceRecord();
+        Backup backup = restorable.createBackup();
+        transfer.endTransaction(true);
+        awaitCollection();
+
+        restorable.restoreBackup(backup);
+        awaitProblem("the log ends inside a transaction");
+        restorable.forceElection(true);
+        restorable.awaitHealth();
         produceRecords(1);
 
         assertBothTiersHaveExpectedRecords();

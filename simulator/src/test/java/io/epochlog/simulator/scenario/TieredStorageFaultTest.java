@@ -16,6 +16,7 @@ import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -188,6 +189,49 @@ final class TieredStorageFaultTest {
     @ValueSource(booleans = {false, true})
     void uploadedOutcomeIsKeptAfterNextTransactionHasBegun(boolean committed) {
         assertUploadedOutcomeIsKept(committed, true);
+    }
+
+    /** The pointer lists no commits, and the log no longer shows that the transaction has a record in it. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void uploadedCommitIsKeptAfterFirstRecordWasDeleted() {
+        Map<String, String> settings = new HashMap<>(UPLOADS);
+        settings.put("undelete.retention.ms", "0");
+        TransactionScenario producer =
+                new TransactionScenario(1, NodeSettings.FIXED_LEADERS, List.of(3, 4, C), settings);
+        TieredScenario tiered = new TieredScenario(producer.scenario);
+        ClusterScenario scenario = tiered.scenario;
+        producer.initProducer();
+        producer.writeValue(0, "deleted");
+        producer.writeValue(1, "charge");
+        TransactionRequests firstRequests = producer.requests;
+        producer.requests =
+                TransactionRequests.createUninitialized("second", TransactionScenario.GROUP_ID, Scenario.TOPIC_NAME);
+        producer.initProducer();
+        producer.writeValue(0, "open");
+        scenario.partitionNode(C, List.of(A, B));
+        scenario.commitRecords(A, 1);
+        producer.requests = firstRequests;
+        producer.endTransaction(true);
+        // The coordinator forgets the outcome.
+        producer.initProducer();
+        producer.writeGroupOffset(1);
+        producer.endTransaction(false);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
+        scenario.connectClient(A).deleteRecords(1);
+        scenario.waitUntil(() ->
+                tiered.getPointer().startOffset() == 1 && tiered.getPointer().endOffset() == 2);
+        scenario.forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        scenario.runForMs(3_000);
+
+        producer.requests = firstRequests;
+        var _ = producer.writeMarker(false);
+        scenario.waitUntil(
+                () -> scenario.getLog(C).getStableOffset() == scenario.getLog(C).getLogEndOffset());
+
+        assertThat(producer.readCommitted(1)).containsExactly("charge");
     }
 
     private static void assertUploadedOutcomeIsKept(boolean committed, boolean beginsNextTransaction) {

@@ -240,6 +240,25 @@ final class TransactionRefusalTest {
         assertThat(producer.readCommitted(1)).isEmpty();
     }
 
+    /** The coordinator must know of a deletion before the controller commits it, and cannot learn that it failed. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failedDeletionAllowsTheCommit() {
+        TransactionScenario producer = startProducer(2);
+        ClusterScenario scenario = producer.scenario;
+        producer.writeValue(0, "debit");
+        List<Integer> controllerIds = scenario.cluster.getControllerIds();
+        controllerIds.forEach(controllerId -> scenario.getNode(controllerId).kill());
+        String result = scenario.connectClient(A).deleteRecords(1);
+        controllerIds.forEach(scenario.cluster::startNode);
+        scenario.runForMs(5_000);
+        if (scenario.getState().getVisibleStartOffset() > 0) {
+            throw new IllegalStateException("the deletion was executed, with result=" + result);
+        }
+
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.NONE);
+    }
+
     @Test
     void openTransactionExpiresOnlyOnceItCannotCommit() {
         TransactionScenario producer = new TransactionScenario(

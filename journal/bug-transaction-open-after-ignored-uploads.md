@@ -1,0 +1,23 @@
+# A transaction stayed open after a restore with `--ignore-uploads`
+
+**Found by** the simulator (seed 1100000842 at 791eaec7), and on real processes by an independent tester, a model: `operator-2/restore-leaves-open-transaction-after-ignore-uploads`.
+
+**Symptom.** The coordinator aborted the transaction in a local topic, but it stayed open in the tiered one, where `transaction commit` then committed a debit without its credit.
+
+**Cause.** The choice is a forced election, after which a transaction of protocol version 1 has an unknown outcome. But this election removes nothing.
+
+**Fix.** If it confirms the leader of a pending restore, its gap is a restore gap. The controller decides that, since only it knows whether the partition had a leader.
+
+**Test.** `RestoredHistoryTest.transactionThatIsOpenInBackupIsAbortedAfterUploadsAreIgnored`.
+
+**Cost.** None measured.
+
+**A wrong guess.** Seed 1100001092 was taken for the same bug. There the forced leader of an offsets partition was dead before its epoch started, and all logs counted as lost. That needs a second forced election,
+which the simulated operator never requested. With that case added to `OfflinePartitionOperator`, the seed passes at 791eaec7.
+
+**Still open nearby.**
+
+| Bug | Why | Test, expected to fail |
+|---|---|---|
+| After a forced election, a transaction whose first records were deleted does not follow its uploaded commit | The pointer lists only aborts that have uploaded records. Taking every other one for a commit would commit an aborted transaction whose records were all deleted | `uploadedCommitIsKeptAfterFirstRecordWasDeleted` |
+| A DeleteRecords that fails leaves open transactions rollback-only | The report must precede the deletion, which can then time out with an unknown result. The transaction aborts as a whole | `failedDeletionAllowsTheCommit` |
