@@ -25,4 +25,15 @@ Again nearly every bug lay where two features meet, and most needed a forced ele
 **The lesson.** Eight of the thirteen regressions came from refusing a request that might be late, and each needed no fault. The plan had been checked against clients' sources, and the first fixes against
 each library's simplest loop. A refusal is safe only for a client that repeats the same bytes; for KafkaJS's batches and other clients' purges, the old bug was the smaller harm.
 
-No independent tester ran the fixes of partial views, the offset gap after a restore, the refusal of earlier commands, the kept epoch, the timeout of a move off a full disk, or the end of transactions on full disks.
+No independent tester ran the fixes of partial views, the kept epoch, the timeout of a move off a full disk, or the end of transactions on full disks.
+
+## A second tester of the operator's tools
+
+| Find on 0.5.0 (`operator-2`) | Result |
+|---|---|
+| [Kafka Streams charged records twice after a restore](bug-streams-state-outlives-restore.md), a regression | Fixed |
+| [`--include-uncertain` counted an unrestored record as retried](bug-uncertain-record-counted-as-retried.md) | Fixed |
+| [A restore moved offsets below a stored position](bug-restore-moves-offsets-back.md) | The consumer stops with an error instead of skipping |
+| [A transaction stayed open after `--ignore-uploads`](bug-transaction-open-after-ignored-uploads.md) | Fixed |
+
+One run each of a rollback campaign, of procedures with full disks, and of earlier releases' commands found nothing. The findings' lesser observations and leads were not followed up.
