@@ -74,7 +74,7 @@ final class ClassicGroupApi {
             request.setRebalanceTimeoutMs(request.sessionTimeoutMs());
         }
         RequestSender sender = source.getSender();
-        List<OrderKey> keys = listJoinKeys(request);
+        List<OrderKey> keys = listJoinKeys(request.groupId(), request.memberId(), request.groupInstanceId());
         PendingRequest<JoinGroupResponseData> pending = new PendingRequest<>(
                 (coordinatorPartition, reply) -> {
                     coordinatorPartition.getOrder().checkKeys(sender, keys);
@@ -105,9 +105,13 @@ final class ClassicGroupApi {
     }
 
     /** Clients do not expect COORDINATOR_LOAD_IN_PROGRESS here. */
-    void syncGroup(RequestContext context, SyncGroupRequestData request, Consumer<ApiMessage> callback) {
+    void syncGroup(
+            RequestContext context, SyncGroupRequestData request, RequestSource source, Consumer<ApiMessage> callback) {
+        RequestSender sender = source.getSender();
+        List<OrderKey> keys = listJoinKeys(request.groupId(), request.memberId(), request.groupInstanceId());
         PendingRequest<SyncGroupResponseData> pending = new PendingRequest<>(
                 (coordinatorPartition, reply) -> {
+                    coordinatorPartition.getOrder().checkSync(sender, keys);
                     coordinatorPartition.updateGroup(
                             request.groupId(), machine -> runSync(machine, context, request, reply));
                     coordinatorPartition
@@ -118,7 +122,7 @@ final class ClassicGroupApi {
                         .setErrorCode(replaceLoadError(error, Errors.COORDINATOR_NOT_AVAILABLE)),
                 callback::accept);
         if (new SyncGroupRequest(request, context.apiVersion()).areMandatoryProtocolTypeAndNamePresent()) {
-            submitRequest(request.groupId(), pending);
+            submitRequest(request.groupId(), pending.reportLateRequestTo(source));
         } else {
             pending.fail(Errors.INCONSISTENT_GROUP_PROTOCOL);
         }
@@ -169,13 +173,11 @@ final class ClassicGroupApi {
     }
 
     /** The first join of a dynamic member only adds one, and undoes nothing. */
-    private static List<OrderKey> listJoinKeys(JoinGroupRequestData request) {
-        if (request.groupInstanceId() != null) {
-            return List.of(CoordinatorOrder.createInstanceKey(request.groupId(), request.groupInstanceId()));
+    private static List<OrderKey> listJoinKeys(String groupId, String memberId, @Nullable String instanceId) {
+        if (instanceId != null) {
+            return List.of(CoordinatorOrder.createInstanceKey(groupId, instanceId));
         }
-        return request.memberId().isEmpty()
-                ? List.of()
-                : List.of(CoordinatorOrder.createMemberKey(request.groupId(), request.memberId()));
+        return memberId.isEmpty() ? List.of() : List.of(CoordinatorOrder.createMemberKey(groupId, memberId));
     }
 
     private static boolean exceedsLimits(RequestContext context, JoinGroupRequestData request) {

@@ -122,7 +122,7 @@ public final class GroupCoordinator implements GroupService {
             case OffsetDeleteRequestData data -> offsetCommits.deleteOffsets(context, data, source, callback);
             case FindCoordinatorRequestData data -> finder.findCoordinators(context, data, callback);
             case JoinGroupRequestData data -> classicGroups.joinGroup(context, data, source, callback);
-            case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, callback);
+            case SyncGroupRequestData data -> classicGroups.syncGroup(context, data, source, callback);
             case LeaveGroupRequestData data -> classicGroups.leaveGroup(context, data, source, callback);
             case ListGroupsRequestData data -> listing.listGroups(data, client, callback);
             case DescribeGroupsRequestData data -> admin.describeGroups(context, data, callback);

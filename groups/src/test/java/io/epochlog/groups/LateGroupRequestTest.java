@@ -3,7 +3,9 @@ package io.epochlog.groups;
 import static io.epochlog.groups.FakeRequestSource.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -156,6 +158,32 @@ class LateGroupRequestTest {
 
         assertThat(fixture.awaitResponse(copy.sendJoin()).errorCode()).isEqualTo(LATE.code());
         assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+
+    /** A generation is stored only with its assignment, so the next coordinator uses its number again. */
+    @Test
+    void syncDoesNotAssignRepeatedGeneration() {
+        ClassicMember leader = new ClassicMember(fixture, 9);
+        fixture.awaitResponse(leader.joinAndSync());
+        FakeRequestSource firstConnection = fixture.connection;
+        var lostJoin = fixture.awaitResponse(leader.sendJoin());
+        fixture.failOver();
+        assertThat(client.fetchOffsets()).hasSize(2);
+        FakeRequestSource secondConnection = fixture.openConnection();
+        var join = fixture.awaitResponse(leader.sendJoin());
+        assertThat(join.generationId()).isEqualTo(lostJoin.generationId());
+
+        fixture.connection = firstConnection;
+        leader.assignor = _ -> List.of(0);
+        var lateSync = fixture.awaitResponse(leader.sendSync(lostJoin));
+        fixture.connection = secondConnection;
+        leader.assignor = _ -> List.of(0, 1);
+        var sync = fixture.awaitResponse(leader.sendSync(join));
+
+        assertThat(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(sync.assignment()))
+                        .partitions())
+                .hasSize(2);
+        assertThat(lateSync.errorCode()).isNotZero();
     }
 
     private int joinGroup(String memberId) {

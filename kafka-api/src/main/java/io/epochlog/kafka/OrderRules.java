@@ -25,7 +25,10 @@ public final class OrderRules {
         KEYED_AT_CONTROLLER,
         /** The request changes nothing beyond its own connection. */
         READ_ONLY,
-        /** The request names a member and its generation, and repeats what that generation has already decided. */
+        /**
+         * The request names a member and its generation, and repeats what that generation has already decided. A generation without
+         * an assignment can recur, so SyncGroup also checks the key of its JoinGroup.
+         */
         FENCED_BY_GENERATION,
         /**
          * An operator states what a delay does not make false: that a named incarnation or another copy of the cluster has ended, or

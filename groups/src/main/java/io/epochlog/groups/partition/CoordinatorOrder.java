@@ -66,6 +66,14 @@ public final class CoordinatorOrder {
         keys.forEach(key -> refuseIf(order.mayBeLate(sender, key)));
     }
 
+    /**
+     * For a SyncGroup, with the keys of its member's JoinGroup. A generation is stored only with its assignment, so a load can repeat its
+     * number. The member must have joined that generation since the load, so the leadership's start is irrelevant.
+     */
+    public void checkSync(RequestSender sender, List<OrderKey> joinKeys) {
+        joinKeys.forEach(key -> refuseIf(order.mayPrecedeChange(sender, key)));
+    }
+
     public void recordKeys(RequestSender sender, List<OrderKey> keys) {
         keys.forEach(key -> order.recordChange(sender, key));
     }
