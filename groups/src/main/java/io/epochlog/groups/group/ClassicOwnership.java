@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
-import org.apache.kafka.common.message.ConsumerProtocolSubscription;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
@@ -42,6 +41,8 @@ record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
                         || subscribesToUndeletedTopic())
                 && machine.hasUnassignedPartition(group, this::searchUnassignedPartition)) {
             machine.startRebalance(group, "a subscribed partition is not assigned");
+        } else if (group.isInState(ClassicGroupState.COMPLETING_REBALANCE) && subscribesToUndeletedTopic()) {
+            machine.startRebalance(group, "the leader may have missed an undeletion");
         }
     }
 
@@ -82,8 +83,7 @@ record ClassicOwnership(GroupMachine machine, ClassicGroup group) {
     private Set<String> parseTopicNames(Collection<JoinGroupRequestProtocol> protocols) {
         for (JoinGroupRequestProtocol protocol : protocols) {
             if (protocol.name().equals(group.protocolName().orElseThrow())) {
-                ConsumerProtocolSubscription subscription = EmbeddedProtocol.parseSubscription(protocol.metadata());
-                return subscription == null ? Set.of() : new HashSet<>(subscription.topics());
+                return new HashSet<>(EmbeddedProtocol.parseTopicNames(protocol.metadata()));
             }
         }
         return Set.of();

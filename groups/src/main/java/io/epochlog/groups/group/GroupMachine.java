@@ -180,7 +180,7 @@ public final class GroupMachine {
         }
     }
 
-    /** {@code group} must be stable. */
+    /** {@code group} must be stable, or await its assignment. */
     public void startRebalance(ClassicGroup group, String reason) {
         applyResult(KafkaInternals.prepareRebalance(manager, group, reason));
     }

@@ -1,6 +1,7 @@
 package io.epochlog.groups.kafka;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -37,7 +38,15 @@ public final class EmbeddedProtocol {
 
     /** Returns null if {@code bytes} are malformed, and throws INVALID_REQUEST if they have too many names. */
     public static @Nullable ConsumerProtocolSubscription parseSubscription(byte[] bytes) {
-        return parseMessage(bytes, new ConsumerProtocolSubscription());
+        return parseMessage(
+                bytes, new ConsumerProtocolSubscription(), ConsumerProtocolSubscription.HIGHEST_SUPPORTED_VERSION);
+    }
+
+    /** Reads only the fields of version 0, since kafka-go declares version 1 and sends no others. A malformed subscription has none. */
+    public static List<String> parseTopicNames(byte[] subscriptionBytes) {
+        ConsumerProtocolSubscription subscription =
+                parseMessage(subscriptionBytes, new ConsumerProtocolSubscription(), 0);
+        return subscription == null ? List.of() : subscription.topics();
     }
 
     /** A malformed subscription has none. */
@@ -50,13 +59,14 @@ public final class EmbeddedProtocol {
     public static @Nullable ConsumerProtocolAssignment parseAssignment(byte[] bytes) {
         return bytes.length == 0
                 ? new ConsumerProtocolAssignment()
-                : parseMessage(bytes, new ConsumerProtocolAssignment());
+                : parseMessage(
+                        bytes, new ConsumerProtocolAssignment(), ConsumerProtocolAssignment.HIGHEST_SUPPORTED_VERSION);
     }
 
-    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message) {
+    private static <T extends ApiMessage> @Nullable T parseMessage(byte[] bytes, T message, int maxVersion) {
         try {
             BoundedReader reader = new BoundedReader(bytes);
-            short version = (short) Math.min(reader.readShort(), message.highestSupportedVersion());
+            short version = (short) Math.min(reader.readShort(), maxVersion);
             if (version < 0) {
                 return null;
             }

@@ -2,11 +2,17 @@ package io.epochlog.groups.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.groups.ClassicMember;
 import io.epochlog.groups.OwnershipSimulation;
 import io.epochlog.groups.SimulatedClassicConsumer;
 import io.epochlog.groups.SimulatedConsumer;
 import io.epochlog.groups.SimulatedKip848Consumer;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +75,33 @@ class PartitionOwnershipTest {
         }
 
         group.assertExactlyOneOwnerAfterConvergence();
+    }
+
+    /** kafka-go declares version 1, and omits that version's field. */
+    @Test
+    void rebalancesAfterUndeletionIfSubscriptionIsShorterThanItsVersion() {
+        ClassicMember member = new ClassicMember(group.fixture, 1);
+        member.subscriptionOverride =
+                Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(CHARGES), (short) 0));
+        member.subscriptionOverride[1] = 1;
+        member.assignor = _ -> List.of();
+
+        group.runWhileHidden("charges", () -> group.fixture.awaitResponse(member.joinAndSync()));
+        group.runForMs(1_000);
+
+        assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    @Test
+    void refusesAssignmentOfGenerationThatBeganBeforeUndeletion() {
+        ClassicMember member = new ClassicMember(group.fixture, 9);
+        member.topicNames = CHARGES;
+        group.runWhileHidden("charges", () -> group.fixture.awaitResponse(member.sendJoin()));
+        group.runForMs(1_000);
+
+        var response = group.fixture.awaitResponse(member.sendSync(new JoinGroupResponseData()));
+
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     }
 
     @Test
