@@ -37,3 +37,19 @@ No independent tester ran the fixes of partial views, the kept epoch, the timeou
 | [A transaction stayed open after `--ignore-uploads`](bug-transaction-open-after-ignored-uploads.md) | Fixed |
 
 One run each of a rollback campaign, of procedures with full disks, and of earlier releases' commands found nothing. The findings' lesser observations and leads were not followed up.
+
+## Second testers of the core and the clients
+
+| Find on 0.5.0 (`core-2`, `clients-2`) | Result |
+|---|---|
+| [librdkafka ignored its committed offset](bug-librdkafka-ignores-offset-after-assignment-change.md), as on Kafka; a lead showed that it also stopped asking for offsets | Fixed, unless the connection fails |
+| [sarama's stale epoch repeated records](bug-sarama-commits-stale-epoch.md); that a reset kept it was a regression | Fixed |
+| [kafka-go panicked on a compacted topic](bug-kafka-go-panics-on-empty-batches.md) | Fixed |
+| [kafka-go's pooled commits were refused](bug-kafka-go-commits-refused.md), a regression | Open; down from 36% to 5 to 8% |
+| [A late SyncGroup was accepted](bug-late-sync.md), a lead that a unit test confirmed | Fixed |
+| [kafka-go read nothing after an undeletion](bug-kafka-go-stalls-after-undeletion.md) | Fixed |
+| [librdkafka waited at a former coordinator](bug-librdkafka-waits-at-former-coordinator.md) | Fixed |
+| [franz-go stays at a frozen coordinator](bug-franz-go-stays-at-frozen-coordinator.md) | Open |
+
+All but the SyncGroup depend on how one library behaves, and five on Go clients, which CI does not run. The findings' other leads and inconclusive runs were not followed up.
+`librdkafka-stops-querying-offsets` was written with the fix, and not by a tester.

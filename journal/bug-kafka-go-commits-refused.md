@@ -1,0 +1,22 @@
+# kafka-go's pooled commits are refused as late (reduced, still open)
+
+- **Found by:** an independent tester, a model (`kafka-go-commits-refused-without-fault`). It is a regression of the [rule for late requests](request-order.md).
+- **Symptom:** Six goroutines committed their own partitions through one `Client`. A third of the commits failed with `unexpected EOF`, and the library repeats none.
+- **Cause:** Each commit takes any idle connection. It counted as old as that connection, and so conflicted with its own predecessor on another one.
+- **Change:** That client has one request in flight on a connection, so a commit now counts from the response to the connection's previous commit. It is recognized by no name, ApiVersions with correlation ID 1
+  as the first request, and OffsetCommit version 7. aiokafka and kafka-go's `Conn`, which pipeline, begin alike but send lower versions.
+
+| Build, in alternating runs on two busy cores | Refused of 600 |
+|---|---|
+| Before | 216, 215 |
+| After | 47, 29; and 31 in an earlier run |
+
+**Why the rest stays.** Connection B is idle, a commit succeeds on A, and then one arrives on B. The broker sees the same bytes at the same times if B's commit was sent first, delayed and abandoned.
+
+| Option, not built | Obstacle |
+|---|---|
+| Accept a commit that only raises the offset | An abandoned commit of 200 would replace a later, acknowledged rewind to 150, and the group would skip records |
+| Probe whether the client still has B open | kafka-go keeps the connection when a context without a deadline is cancelled, so that proves nothing |
+| Close B as soon as it is stale | The pool does not notice, and the next call fails in the same way |
+
+- **Tests:** `LateRequestScenarioTest.commitOfKafkaGo*`. The one for an idle connection is expected to fail.
