@@ -1,9 +1,11 @@
 /* LD_PRELOAD library that passes a process's writes and syncs through a modelled device, one at a time in order of arrival.
- * DISK_BYTES_PER_SECOND is its bandwidth. For 2.5 s of every 7, each operation also takes DISK_EPISODE_OPERATION_MICROS. */
+ * DISK_BYTES_PER_SECOND is its bandwidth. For 2.5 s of every 7, each operation also takes DISK_EPISODE_OPERATION_MICROS.
+ * It hangs while the file DISK_HANG_DIRECTORY/hang-PID exists. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <linux/aio_abi.h>
 #include <stdatomic.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -16,7 +18,15 @@ static atomic_long busy_until_micros;
 
 static long read_setting(const char *name) { return getenv(name) ? atol(getenv(name)) : 0; }
 
+static void await_hang_end(void) {
+    char path[4096];
+    if (!getenv("DISK_HANG_DIRECTORY")) return;
+    snprintf(path, sizeof path, "%s/hang-%d", getenv("DISK_HANG_DIRECTORY"), getpid());
+    while (access(path, F_OK) == 0) usleep(10000);
+}
+
 static void await_device(long operation_count, long size_bytes) {
+    await_hang_end();
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     long now_micros = now.tv_sec * 1000000 + now.tv_nsec / 1000;
