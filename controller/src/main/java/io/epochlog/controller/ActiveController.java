@@ -188,8 +188,11 @@ final class ActiveController {
         maintenanceTrigger = queue.createTrigger(this::runMaintenance);
         balanceTrigger = queue.createTrigger(batch -> {
             shedder.runRound(batch);
-            balancer.runRound(batch);
-            loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
+            // A move makes its partition unavailable for several round trips to this controller.
+            if (!detector.isLinkCongested()) {
+                balancer.runRound(batch);
+                loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
+            }
         });
         reassignmentTrigger = queue.createTrigger(reassignments::runRound);
         drainer = new BrokerDrainer(elections, detector::getObservedMs);
