@@ -165,7 +165,7 @@ public final class ReplicaManager implements LocalReplicas {
     /** Starts to serve. The image holds the registration of {@code identity}, and the store has recorded it. */
     public void beginIncarnation(BrokerIncarnation identity) {
         plannedLosses.recordRegistration(identity);
-        ProposalSender proposals = new ProposalSender(runtime.loop(), runtime.random(), controller);
+        ProposalSender proposals = new ProposalSender(runtime.loop(), controller);
         replicas = new ReplicaSet(
                 new ReplicationContext(
                         identity,

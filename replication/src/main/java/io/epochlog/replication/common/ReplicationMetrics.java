@@ -8,7 +8,6 @@ import io.epochlog.runtime.StageSampler;
 public final class ReplicationMetrics {
     public final Metrics.Counter epochStarts;
     public final Metrics.Counter isrShrinks;
-    public final Metrics.Counter deferredIsrShrinks;
     public final Metrics.Counter isrExpansions;
     public final Metrics.Counter fencedLeaders;
     public final Metrics.Counter lookupRequests;
@@ -34,9 +33,6 @@ public final class ReplicationMetrics {
         commitSampler = new StageSampler(Stage.COMMIT, metrics);
         epochStarts = metrics.createCounter("epoch_starts_total", "Leader epochs that this broker started.");
         isrShrinks = metrics.createCounter("isr_shrinks_total", "ISR changes that removed a member.");
-        deferredIsrShrinks = metrics.createCounter(
-                "isr_deferred_shrinks_total",
-                "Removals of failed brokers from idle partitions that were proposed late, after other changes.");
         isrExpansions = metrics.createCounter("isr_expansions_total", "ISR changes that added a member.");
         fencedLeaders = metrics.createCounter("fenced_leaders_total", "Leaderships that a follower ended.");
         lookupRequests = metrics.createCounter("epoch_lookup_requests_total", "Fetches received with epoch lookups.");

@@ -40,10 +40,6 @@ final class InSyncSet {
     private boolean handOverExpected;
     private boolean removalDeferred;
     private boolean leaderOverloaded;
-
-    /** Whether the pending proposal only removes failed brokers, and no request has waited for it yet. */
-    private boolean proposalDeferred;
-
     private int minInSyncCount = MIN_RECORDED_COUNT;
 
     /** The version that the pending proposal names. It stays pending until the metadata shows a later one (R5). */
@@ -67,7 +63,6 @@ final class InSyncSet {
         recordedCount = state.isr().size();
         if (proposalVersion != NO_PROPOSAL && state.version() > proposalVersion) {
             proposalVersion = NO_PROPOSAL;
-            proposalDeferred = false;
             context.proposals().withdrawProposal(log.getPartitionId());
             followers.forEach(follower -> follower.proposed = false);
         }
@@ -187,11 +182,8 @@ final class InSyncSet {
         return proposalVersion == NO_PROPOSAL && !removalDeferred;
     }
 
-    /** Returns whether the ISR is settled except for a deferred proposal, or appends of the last tick, for which no timeout is near. */
+    /** Returns whether the ISR is settled except for appends of the last tick, for which no timeout is near. */
     boolean isSteady(long nowMs) {
-        if (proposalDeferred) {
-            return true;
-        }
         for (int index = 0; index < followers.size(); index++) {
             FollowerProgress follower = followers.get(index);
             if (!follower.isHealthyMember()
@@ -224,7 +216,6 @@ final class InSyncSet {
     }
 
     void announceAppend(int sizeBytes, long nowMs) {
-        sendDeferredProposal();
         for (int index = 0; index < followers.size(); index++) {
             FollowerProgress follower = followers.get(index);
             follower.recordLeaderEnd(log.getLogEndOffset(), nowMs);
@@ -302,38 +293,8 @@ final class InSyncSet {
                     removalLog.recordRemoval(follower, context.controller().getImage(), nowMs);
                 }
             }
-            proposeMembers(members);
-        }
-    }
-
-    /** A rack's failure changes every ISR. Those of idle partitions must not delay the others, or the new leaders' epoch starts. */
-    private void proposeMembers(List<BrokerIncarnation> members) {
-        PartitionProposal proposal =
-                new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members);
-        if (isIdleExceptForFailedMembers()) {
-            proposalVersion = state.version();
-            proposalDeferred = context.proposals().submitDeferrableProposal(proposal);
-            context.metrics().deferredIsrShrinks.add(proposalDeferred ? 1 : 0);
-        } else {
-            submitProposal(proposal);
-        }
-    }
-
-    /** Returns whether the epoch's start and all records are committed, and all live followers are connected members that remain. */
-    private boolean isIdleExceptForFailedMembers() {
-        return computeCommitOffset() == log.getLogEndOffset()
-                && state.targetReplicas().isEmpty()
-                && followers.stream()
-                        .allMatch(follower -> follower.proposed
-                                ? follower.recorded && follower.getSubscription() != null
-                                : !context.controller().getImage().isLive(follower.getIdentity()));
-    }
-
-    /** Call when a request or a follower may depend on the pending proposal. */
-    void sendDeferredProposal() {
-        if (proposalDeferred) {
-            proposalDeferred = false;
-            context.proposals().sendOpenProposal(log.getPartitionId());
+            submitProposal(
+                    new PartitionProposal.ChangeIsr(log.getPartitionId(), state.epoch(), state.version(), members));
         }
     }
 
@@ -417,7 +378,6 @@ final class InSyncSet {
 
     /** A member with a full disk leaves at the first append, and so matters only if too few others remain. */
     boolean canAcknowledge() {
-        sendDeferredProposal();
         List<FollowerProgress> required = listRequiredFollowers();
         long fullCount = required.stream().filter(FollowerProgress::isDiskFull).count();
         return required.stream().allMatch(follower -> follower.healthy && follower.getSubscription() != null)

@@ -527,7 +527,6 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     /** Has {@link #handleTick} run on each tick until nothing is outstanding. */
     void startWatching() {
-        isr.sendDeferredProposal();
         setWatched(true);
     }
 
