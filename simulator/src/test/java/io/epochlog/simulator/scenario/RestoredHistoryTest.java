@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S19: a restored cluster meets the uploads, epochs and producer IDs of the history that it has abandoned. */
 final class RestoredHistoryTest {
@@ -97,6 +98,21 @@ final class RestoredHistoryTest {
                 .extracting(
                         offset -> Errors.forCode(client.fetchOnce(offset, -1).errorCode()))
                 .containsOnly(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    /** The backup does not know how far the later gaps have raised the offsets. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void restoreBeginsAboveGapsOfAbandonedHistory() {
+        startCluster(Map.of(), false);
+        Backup backup = restorable.createBackup();
+        restoreBackup(backup);
+        restoreBackup(restorable.createBackup());
+        long abandonedOffset = client.produceRecords(1).lastKey();
+
+        restoreBackup(backup);
+
+        assertThat(client.produceRecords(1).firstKey()).isGreaterThan(abandonedOffset);
     }
 
     @Test
