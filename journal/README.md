@@ -9,6 +9,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Throughput under a backlog](backlog-collapse.md)
 - [The baseline](baseline.md)
 - [The benchmark driver](benchmark-driver.md)
+- [Bounded work on the state and group threads](bounded-work.md)
 - [Broker speed: what was tried after the baseline](broker-speed.md)
 - [Changed fault tests of 0.4.0](changed-tests-0.4.0.md)
 - [Changed tests of 0.5.0](changed-tests-0.5.0.md)
@@ -202,6 +203,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Two repairs of compacted logs never ended](bug-endless-repairs-of-compacted-logs.md)
 - [Equal records under a reused sequence were acknowledged and dropped (L10)](bug-equal-records-under-reused-sequence.md)
 - [A renumbered retry with a timestamp over an hour ahead was stored twice](bug-estimated-timestamp-bound-too-low.md)
+- [An exited consumer delayed all reads of the bucket on its shard](bug-exited-consumer-delays-bucket-reads.md)
 - [Compressed batches and abandoned lookups cost a broker its leaderships](bug-expensive-requests.md)
 - [A damaged batch that had already expired blocked consumers](bug-expired-damaged-batch.md)
 - [Expired records returned after a failover](bug-expired-records-return.md)
@@ -228,6 +230,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [One flipped bit in a handshake turned the checksums off](bug-handshake-downgrade.md)
 - [`cluster health` ignored a leader that clients could not reach](bug-health-ignores-unreachable-leader.md)
 - [`cluster health` and `await-safe-stop` reported success while writes failed](bug-health-while-writes-fail.md)
+- [Deleting consumed topics exceeded the memory limit of offsets](bug-hidden-offsets-exceed-memory-limit.md)
 - [A hidden topic was compacted](bug-hidden-topic-compacted.md)
 - [A controller whose disk hung counted as healthy](bug-hung-controller-disk.md)
 - [Idle connections failed the liveness probe, or took all file descriptors](bug-idle-connections.md)
@@ -268,6 +271,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [One Fetch or Produce request ended a broker](bug-long-topic-name.md)
 - [A recovery lost a forced election, and elected its leader without an offset gap](bug-lost-forced-election.md)
 - [A pruned or lost lineage gave a wrong truncation or divergence](bug-lost-lineage.md)
+- [A partition that a recovery lost blocked its transactional ID](bug-lost-partition-blocks-transactional-id.md)
 - [Trailing bytes in one manifest copy discarded the store](bug-manifest-with-trailing-bytes.md)
 - [A member skipped a recreated topic's first records, and committed its epoch](bug-member-commits-new-epoch-after-skip.md)
 - [librdkafka consumers stalled for 30 s after rapid leader changes](bug-metadata-refresh-per-partition.md)
@@ -362,6 +366,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A transaction's batch was stored twice after its first batch had expired](bug-retry-of-deleted-transactional-batch.md)
 - [kafka-ts 1.4.0 and KafkaJS resend stored records as new ones (open)](bug-retry-under-new-identity.md)
 - [New records under a deleted batch's sequence were dropped or refused (D4)](bug-reused-sequence-of-deleted-batch.md)
+- [Open transactions made each new leader fail in turn](bug-review-fails-each-new-leader.md)
 - [A rollback after a failed finalization left no active controller](bug-rollback-after-failed-finalization.md)
 - [sarama's commits were refused for leader epoch 0](bug-sarama-commits-refused-for-epoch-zero.md)
 - [A saturated link shrank ISRs](bug-saturated-link-shrinks-isr.md)
@@ -373,6 +378,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [One wrong clock expired records if two replicas shared its host](bug-shared-host-clock.md)
 - [Metadata dropped a failed broker at once](bug-shrinking-broker-list.md)
 - [Operator commands waited 20 s for each bootstrap server that was off](bug-silent-bootstrap-server.md)
+- [Simultaneous commits of wide transactions stalled all brokers](bug-simultaneous-commits-stall-brokers.md)
 - [A failed query was reported as no slow broker](bug-slow-brokers-hidden-by-failed-query.md)
 - [A slow follower never joined the ISR under load](bug-slow-follower-never-joins.md)
 - [A second slow period kept a healthy broker out of all ISRs for a minute](bug-slow-mark-after-separate-incident.md)
@@ -392,6 +398,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A timer from before two migrations expelled a live member](bug-timer-survives-migration.md)
 - [`cluster top` stalled in an outage, and then showed no groups](bug-top-stalls-in-outage.md)
 - [`topic delete` promised an undeletion that an earlier controller does not offer](bug-topic-delete-during-upgrade.md)
+- [Topic deletions blocked all group coordinators](bug-topic-deletions-block-coordinators.md)
 - [A trailing comment became part of a rack's name](bug-trailing-comment-in-rack.md)
 - [A transaction committed after its first records were deleted (L8)](bug-transaction-commits-without-deleted-records.md)
 - [A transaction committed without a refused batch](bug-transaction-commits-without-refused-batch.md)
@@ -419,6 +426,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`cluster verify` called an empty replica identical](bug-verify-ignores-lagging-replica.md)
 - [`cluster verify` compared caches instead of files](bug-verify-read-the-cache.md)
 - [The release had the version number of its predecessor](bug-version-number.md)
+- [Batches that waited for a coordinator stalled other producers](bug-waiting-batches-stall-other-producers.md)
 - [Waiting large batches stalled other partitions](bug-waiting-large-batches-hold-credit.md)
 - [A deleted WAL file returned with holes](bug-wal-file-recreated-with-holes.md)
 - [The watchdog kept every closed connection](bug-watchdog-keeps-connections.md)
