@@ -70,7 +70,8 @@ final class ClientLoop {
         this.rejections = rejections;
         // One request of the largest size must fit, however many loops share the limit.
         maxBufferedBytes = Math.max(limits.maxBufferedBytes() / loopCount, 2L * limits.maxRequestBytes());
-        inputBudget = new InputBudget(loop, maxBufferedBytes, bufferedBytes::get, sockets::size, inputWaits);
+        inputBudget = new InputBudget(
+                loop, maxBufferedBytes, limits.transferTimeoutMs(), bufferedBytes::get, sockets::size, inputWaits);
         readySockets = new ReadySockets(loop);
         boolean shared = loop.equals(stateLoop);
         toStateLoop = shared ? null : new Mailbox(loop, stateLoop, MAX_COST_IN_FLIGHT);

@@ -31,11 +31,15 @@ final class InputBudget {
     /** A reservation for which others wait ends after this silence, so that frozen clients delay nobody. */
     private static final long MIN_SILENCE_TIMEOUT_MS = 20;
 
-    /** It applies instead while requests continue after such silences, as on a slow link. Longer than any round trip. */
-    private static final long MAX_SILENCE_TIMEOUT_MS = 1_000;
+    /** The longer timeout is this fraction of {@code client.transfer.timeout.ms}, and 1 s by default. */
+    private static final int SILENCE_TIMEOUT_DIVISOR = 30;
+
+    /** It applies for this long after a request has continued after a silence, as on a slow link. */
+    private static final long LATE_INPUT_WINDOW_MS = 1_000;
 
     private final EventLoop loop;
     private final long limitBytes;
+    private final long maxSilenceTimeoutMs;
     private final LongSupplier bufferedBytes;
     private final IntSupplier socketCount;
     private final Metrics.Counter waits;
@@ -61,11 +65,13 @@ final class InputBudget {
     InputBudget(
             EventLoop loop,
             long limitBytes,
+            long transferTimeoutMs,
             LongSupplier bufferedBytes,
             IntSupplier socketCount,
             Metrics.Counter waits) {
         this.loop = loop;
         this.limitBytes = limitBytes;
+        maxSilenceTimeoutMs = Math.max(MIN_SILENCE_TIMEOUT_MS, transferTimeoutMs / SILENCE_TIMEOUT_DIVISOR);
         this.bufferedBytes = bufferedBytes;
         this.socketCount = socketCount;
         this.waits = waits;
@@ -152,8 +158,10 @@ final class InputBudget {
         private void releaseSilentReservations() {
             reviewScheduled = false;
             long nowMs = loop.getMonotonicMs();
-            long timeoutMs =
-                    lateInputMs > nowMs - MAX_SILENCE_TIMEOUT_MS ? MAX_SILENCE_TIMEOUT_MS : MIN_SILENCE_TIMEOUT_MS;
+            // A silent request keeps its bytes. Above half of the limit, further grants could then close live clients.
+            boolean releasesEarly =
+                    lateInputMs <= nowMs - LATE_INPUT_WINDOW_MS && bufferedBytes.getAsLong() <= limitBytes / 2;
+            long timeoutMs = releasesEarly ? MIN_SILENCE_TIMEOUT_MS : maxSilenceTimeoutMs;
             List.copyOf(grantedReservations)
                     .forEach(reservation -> reservation.holder.releaseIfSilent(nowMs - timeoutMs));
             grantReservations();

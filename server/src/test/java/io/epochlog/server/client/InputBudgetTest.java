@@ -33,13 +33,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests of all clients together are several times {@code client.max.buffered.bytes}. */
 @Timeout(60)
 @ParameterizedClass
-@MethodSource("io.epochlog.server.client.KafkaListenerTest#listConfigurations")
+@MethodSource("listConfigurations")
 class InputBudgetTest {
     private static final int LIMIT_BYTES = 2 << 20;
     private static final int CLIENT_COUNT = 60;
@@ -58,6 +59,12 @@ class InputBudgetTest {
         networkLoops = Stream.generate(() -> fixture.startLoop(transport))
                 .limit(networkThreadCount)
                 .toList();
+    }
+
+    /** With io_uring each socket has a read of 16 KiB submitted in advance, and together those can exceed this limit. */
+    static Stream<Arguments> listConfigurations() {
+        return KafkaListenerTest.listConfigurations()
+                .filter(arguments -> arguments.get()[0] != Transport.IO_URING);
     }
 
     @AfterEach

@@ -385,7 +385,8 @@ class KafkaListenerTest {
 
     @Test
     void closesTheLargestHolderWhenBuffersAreFull() throws Exception {
-        startListener(new ClientLimits(MIB, 100, 2 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        // The third request is read once the second has been silent for a thirtieth of the transfer timeout.
+        startListener(new ClientLimits(MIB, 100, 2 * MIB, LoopFixture.TIMEOUT_MS + 10_000, LONG_TIMEOUT_MS));
         Socket healthy = connect();
         for (int index = 0; index < 50; index++) {
             connect().getOutputStream().write(encodeInt(MIB));
