@@ -84,7 +84,11 @@ class IdleSessionsTest {
         }
         cluster.simulation.runForMs(6_000);
 
-        assertThat(evictSession()).isTrue();
+        // A sort detects a changing key only sometimes.
+        for (int rankingCount = 0; rankingCount < 30; rankingCount++) {
+            assertThat(evictSession()).isTrue();
+            cluster.simulation.runForMs(600);
+        }
     }
 
     @Test
