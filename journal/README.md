@@ -71,6 +71,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Leads, weakened checks and limits of replication](leads-replication.md)
 - [Leads and limits of storage and producers](leads-storage.md)
 - [Leadership by measured load](load-balance.md)
+- [Shedding leaderships](load-shedding.md)
 - [Lost files, and health as progress](lost-files-and-health.md)
 - [Metadata decoder](metadata-decoder.md)
 - [Metadata distribution](metadata-distribution.md)
@@ -169,6 +170,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`consume --group` committed records that it never printed](bug-consume-skips-records.md)
 - [A consumer stopped at an offset gap that only the uploads had](bug-consumer-stops-at-gap-of-abandoned-history.md)
 - [The controller's new checks had side effects](bug-controller-check-regressions.md)
+- [A large group's coordinator collapsed, and kept its partitions](bug-coordinator-collapses.md)
 - [A large group's coordinator was marked slow](bug-coordinator-marked-slow.md)
 - [A paused coordinator expired its live members](bug-coordinator-pause-expires-members.md)
 - [`start-node` in a copied directory ran on the original's data](bug-copied-cluster-directory.md)
@@ -219,6 +221,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A forced leader that loses its copy of deleted records serves nothing (open)](bug-forced-leader-without-only-copy.md)
 - [One user could write under another's producer ID (D5)](bug-foreign-producer-id.md)
 - [TLS records sent one byte at a time ended a broker](bug-fragmented-tls-record.md)
+- [A broker at its connection limit refused every new client](bug-full-broker-refuses-clients.md)
 - [A damaged replica on a full disk never freed space](bug-full-damaged-replica.md)
 - [aiokafka did not retry the error for a full disk (N8)](bug-full-disk-error-not-retried.md)
 - [Disks that filled behind an open transaction stayed full](bug-full-disks-never-end-transaction.md)
