@@ -48,6 +48,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Five controllers, and growing from three](five-controllers.md)
 - [Open files, repeated elections and long polls in the fleet](fleet-failures.md)
 - [Where a rack's failure spends its CPU time](fleet-profile.md)
+- [The slowest clients of a rack's failure](rack-failover-trace.md)
 - [What broke at 90 and 1,000 brokers](fleet-scale.md)
 - [Reads from followers: one lease per request](follower-reads.md)
 - [Forced elections: offset gaps and restoring records](forced-election.md)
