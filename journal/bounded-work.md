@@ -19,6 +19,9 @@ Four scripts showed one mistake: a task whose length, or whose number of request
 
 No new rule was modeled. A partition with earlier topics is treated as one whose broker is behind, and a refused wait as a `Verify` without an answer.
 
+With a broker killed 2 s into the simultaneous commits, at 991,433 pending markers, no other broker failed, a plain producer waited 1.2 s, and `read_committed` returned each of the million records once.
+That script is `capacity/kill-during-simultaneous-commits` in `experiments/reproductions-0.5.0/topic-deletions.patch`.
+
 ## Simulation
 
 The simulator has no cost for a task, so no seed finds the old behavior, and its workloads reach none of the windows. `experiments/bounded-work/small-limits.patch` lowers all of them to a
@@ -59,9 +62,23 @@ OffsetCommit allocates one more object, for the condition on its topics. That wa
 | Deleting consumed topics | Confirmed at 9.8 s, and [fixed](bug-topic-deletions-block-coordinators.md) unless requests force the reviews |
 | The recheck after 60 s; the review of pending offsets; markers after simultaneous timeouts | Fixed: all pass through windows |
 | OffsetFetch and DeleteGroups read all hidden offsets | Found here by reading, and fixed: they look up each distinct topic |
+| ListGroups with 980,000 groups, found by a later tester | Open; see below |
 | `cluster health` with 19,000 topics | Open. The command sends one request for each topic; no broker task is long |
 | The stall of 6.6 s with four shards and TLS | Not repeated |
 | Retries scan the cache | Open, by reading. One scan is bounded by the cache, and requests have a time budget |
 | Recompression enlarges a batch | [Fixed earlier](bug-compacted-batch-grows.md) |
 | Still one task, by reading | The load of an offsets partition; one partition's review, about 0.7 s at the memory limit; a checkpoint's copy of the open transactions; DescribeProducers for many partitions; the scan of an offsets partition's pending offsets for a group |
 | The cases that the capacity tester did not run | Not run |
+
+## A failed attempt: listings
+
+With 980,000 groups, a Java client makes three brokers each gather and serialize all of them on the state thread. The tester saw 8 and 10 running brokers declared down, and no listing succeeded.
+`experiments/bounded-work/listing-worker.patch` is the second attempt below. Neither was kept, since the failures remained. Each ran once.
+
+| Attempt | One broker's listing | Brokers declared down | Tools that succeeded |
+|---|---|---|---|
+| A worker serializes the response, and peers reply in slices | 4.3 to 5.0 s | 6 | Kafka's |
+| Also one serialization cache for each group, and shared strings | 2.3 to 3.1 s | 9 | `group list` |
+
+A single listing failed no broker; three at once did. The cause of the remaining stalls was not measured. Garbage collection of the gathered objects is the guess, so the next attempt
+should pass encoded bytes from the group thread to the socket, or not gather a large listing. `GroupListingTest.largeListingIsSerializedOffTheStateThread` is expected to fail.

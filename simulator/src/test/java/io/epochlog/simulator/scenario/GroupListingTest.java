@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,39 @@ final class GroupListingTest {
         scenario.runForMs(30_000);
 
         assertThat(listGroupsConcurrently(softwareName, A, B, C)).containsExactlyInAnyOrder("[billing]", "[]", "[]");
+    }
+
+    /** At the limit on groups, the state thread takes seconds for it. A worker named "listing" would delay it here. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void largeListingIsSerializedOffTheStateThread() {
+        assertThat(Scenario.runSetUp(this::measureLargeListingMs)).isGreaterThanOrEqualTo(2_000);
+    }
+
+    private long measureLargeListingMs() {
+        int groupCount = 5_001;
+        KafkaTestClient committer = scenario.connectClient(coordinatorId);
+        for (int index = 1; index < groupCount; index++) {
+            committer.sendRequest(
+                    new OffsetCommitRequestData()
+                            .setGroupId("group-" + index)
+                            .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                    .setName(Scenario.TOPIC_NAME)
+                                    .setPartitions(
+                                            List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))),
+                    8);
+            for (int count = 0; index % 100 == 0 && count < 100; count++) {
+                committer.receiveResult(OffsetCommitResponseData.class, _ -> "");
+            }
+        }
+        int brokerId = (coordinatorId + 1) % 3;
+        String listing = listGroups(brokerId, "apache-kafka-java");
+        assertThat(listing.split(", ")).hasSize(groupCount);
+
+        scenario.getNode(brokerId).stallLoops("listing", 2_000);
+        long startMs = scenario.simulation.getNowMs();
+        assertThat(listGroups(brokerId, "apache-kafka-java")).isEqualTo(listing);
+        return scenario.simulation.getNowMs() - startMs;
     }
 
     @Test
