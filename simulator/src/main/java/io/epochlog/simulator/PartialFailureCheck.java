@@ -31,6 +31,9 @@ final class PartialFailureCheck {
     private static final long EXCLUSION_TIMEOUT_MS = 10_000;
     private static final int SLOW_LINK_BYTES_PER_SECOND = 12_000;
     private static final int LARGE_VALUE_BYTES = 30_000;
+    private static final long CONGESTION_DELAY_MS = 600;
+    private static final int CONGESTION_STEP_COUNT = 4;
+    private static final long RETRANSMISSION_MS = 1_400;
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -41,7 +44,7 @@ final class PartialFailureCheck {
     private boolean ended;
 
     enum Kind {
-        /** The active controller reaches its standbys, but at most one broker. */
+        /** The active controller reaches its standbys, but at most one broker. Afterwards the links of all controllers are congested. */
         CONTROLLER_WITHOUT_BROKERS,
         /** A leader reaches only the replica that a reassignment adds, and that one cannot catch up. */
         LEADER_WITHOUT_ISR,
@@ -67,8 +70,11 @@ final class PartialFailureCheck {
         cluster.getTimeline().recordEvent(null, "partial failure " + kind);
         int brokerId = simulation.getRandom().nextInt(cluster.getBrokerIds().size());
         switch (kind) {
-            case CONTROLLER_WITHOUT_BROKERS ->
+            case CONTROLLER_WITHOUT_BROKERS -> {
                 checkControllerWithoutBrokers(simulation.getRandom().nextBoolean() ? brokerId : -1);
+                network.unblockAllLinks();
+                checkCongestedControllers(brokerId);
+            }
             case LEADER_WITHOUT_ISR -> checkLeaderWithoutIsr(new PartitionId(topic.id(), 0));
             case SLOW_LINK -> checkSlowLink();
             case SUPERSEDED_PROCESS -> checkSupersededProcess(brokerId);
@@ -84,6 +90,33 @@ final class PartialFailureCheck {
                 .filter(brokerId -> brokerId != reachableBrokerId)
                 .forEach(brokerId -> network.partition(controllerId, brokerId));
         checkClientProgress(3_000);
+    }
+
+    /** The queues fill in steps, and then the connections of one broker wait for a retransmission. */
+    private void checkCongestedControllers(int brokerId) {
+        requireWithin(SETUP_TIMEOUT_MS, "the cluster is healthy before the congestion", cluster::isHealthy);
+        long failureCount = cluster.getCount("controller_broker_failures_total");
+        for (int step = 1; step <= CONGESTION_STEP_COUNT; step++) {
+            simulation.runForMs(500);
+            delayControllerLinks(CONGESTION_DELAY_MS * step / CONGESTION_STEP_COUNT);
+        }
+        cluster.getControllerIds().forEach(controllerId -> network.partition(controllerId, brokerId));
+        simulation.runForMs(RETRANSMISSION_MS);
+        network.unblockAllLinks();
+        checkClientProgress(CONGESTION_DELAY_MS);
+        delayControllerLinks(0);
+        if (cluster.getCount("controller_broker_failures_total") > failureCount) {
+            throw new PromiseViolation("progress", null, "a congested link failed the running broker=" + brokerId);
+        }
+    }
+
+    private void delayControllerLinks(long delayMs) {
+        for (int controllerId : cluster.getControllerIds()) {
+            for (int brokerId : cluster.getBrokerIds()) {
+                network.setLinkDelayNanos(controllerId, brokerId, delayMs * 1_000_000);
+                network.setLinkDelayNanos(brokerId, controllerId, delayMs * 1_000_000);
+            }
+        }
     }
 
     private void checkLeaderWithoutIsr(PartitionId partitionId) {

@@ -200,6 +200,11 @@ enum Mutation {
                     (code, _) -> code.pop().lconst_0())),
     CONTROLLER_WITHOUT_BROKERS_STAYS_ACTIVE(
             "P5", Patch.overrideResult("controller.quorum.ReachabilityCheck#runTick -> isMissingBrokers", false)),
+    CONGESTED_LINK_FAILS_BROKERS(
+            "a congested link failed",
+            Patch.replaceCall(
+                    "controller.health.FailureDetector#findChange -> getCongestionGraceMs",
+                    (code, _) -> code.pop().lconst_0())),
     ADDED_REPLICA_PREVENTS_HANDOVER(
             "hands over",
             Patch.replaceCall(
