@@ -163,6 +163,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Compaction of small LZ4 batches exhausted every heap](bug-compaction-exhausts-heap.md)
 - [Early compaction made a Streams count wrong](bug-compaction-passes-active-segment.md)
 - [Dropping a segment failed valid batches](bug-conflict-after-segment-drop.md)
+- [A congested controller link failed healthy brokers](bug-congested-controller-link.md)
 - [One leader's failure left a Connect connector without tasks](bug-connect-tasks-stop-after-leader-kill.md)
 - [`consume --max-messages` committed without a leader epoch](bug-consume-commits-without-epoch.md)
 - [`consume` crashed in its default mode](bug-consume-default-start.md)
@@ -299,7 +300,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Repair refused the only copy of a batch](bug-only-copy-refused-after-partial-repair.md)
 - [`transaction abort` did not fence a Java 4.x producer](bug-operator-abort-does-not-fence.md)
 - [A reassignment throttled an original replica](bug-original-replica-throttled.md)
-- [An overload of slow disks shrinks ISRs (open)](bug-overloaded-slow-disks.md)
+- [Slow disks failed brokers and shrank ISRs](bug-overloaded-slow-disks.md)
 - [A partly stored retry was acknowledged at wrong offsets (D6)](bug-partial-retry-at-wrong-offsets.md)
 - [A position in a deleted topic survived a migration or a custom assignor's rebalance](bug-position-retained-through-migration.md)
 - [`topic alter` deleted dropped records without asking](bug-preview-misses-dropped-records.md)

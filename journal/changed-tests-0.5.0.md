@@ -66,3 +66,12 @@ Nothing was run. New tests were read only where they replace old ones.
 
 - The deleted mutations and the script's condition were restored. The simulated operator now acts only on a reported unknown outcome, and the producer accepts a lost registration only after a later forced election. The reviewer did not read those last two changes.
 - **Still weaker:** no seed sends EndTxn version 1; the simulated committer [reconnects](bug-refused-commit-delays-failover.md), so nothing tests the 5 s limit on a shared connection; and `StoreEvidenceTest` has a delay whose need was established only by reading.
+
+## Slow followers and controller links
+
+| Test | Change | Reason |
+|---|---|---|
+| `BackpressureTest.slowSyncOfLaggingFollower…` (two tests) | The follower's sync takes 1.3 s instead of 0.8, and the slow leader's 0.8 s instead of 0.3 | A sync below 1 s now [shrinks no ISR](bug-overloaded-slow-disks.md); a new test has the old timing |
+| `BackpressureTest.syncOverASecondKeepsTheIsrIfTheLeadersSyncWasAlmostAsSlow` | No longer expected to fail | Fixed |
+| `PartialFailureTest.leaderKeepsAFollowerThatAcknowledgesLate` | Expects no shrink, also without congestion towards clients | The same |
+| `RestoredControllersTest.controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer` | Its set-up delays controller 102 | It needs a copy to win the first election, which depended on random timeouts. It still fails as expected |

@@ -40,14 +40,14 @@ static void await_device(long operation_count, long size_bytes) {
     if (end_micros > now_micros) usleep(end_micros - now_micros);
 }
 
-static ssize_t write_delayed(int descriptor, const void *buffer, size_t size, off_t position) {
+ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t position) {
     await_device(1, size);
-    return pwrite(descriptor, buffer, size, position);
+    return syscall(SYS_pwrite64, descriptor, buffer, size, position);
 }
 
-static int sync_delayed(int descriptor) {
+int fdatasync(int descriptor) {
     await_device(1, 0);
-    return fdatasync(descriptor);
+    return syscall(SYS_fdatasync, descriptor);
 }
 
 static long call_delayed(long number, long first, long second, long third, long fourth, long fifth) {
@@ -59,10 +59,10 @@ static long call_delayed(long number, long first, long second, long third, long 
     return syscall(number, first, second, third, fourth, fifth);
 }
 
-/* A node finds these functions with dlsym, which ordinary interposition does not affect. */
+/* The JDK calls the two functions above directly. A node's own calls use dlsym, which ordinary interposition does not affect. */
 void *dlsym(void *handle, const char *name) {
-    if (!strcmp(name, "pwrite")) return write_delayed;
-    if (!strcmp(name, "fdatasync")) return sync_delayed;
+    if (!strcmp(name, "pwrite")) return pwrite64;
+    if (!strcmp(name, "fdatasync")) return fdatasync;
     if (!strcmp(name, "syscall")) return call_delayed;
     return ((void *(*)(void *, const char *))dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34"))(handle, name);
 }
