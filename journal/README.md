@@ -119,6 +119,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Requests that span shards](shard-routing.md)
 - [A broker as shards in one process](shards.md)
 - [Copies of a cluster on one bucket](shared-bucket.md)
+- [The batching delay on shared cores, and a regression that did not repeat](shared-cores.md)
 - [Does the simulator detect broken rules?](simulator-mutations.md)
 - [Storage layout: one WAL that is also the tail cache, and checkpoints that write segments](storage-layout.md)
 - [The manifest, and a month of data](storage-manifest.md)
@@ -279,6 +280,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A partition that a recovery lost blocked its transactional ID](bug-lost-partition-blocks-transactional-id.md)
 - [Trailing bytes in one manifest copy discarded the store](bug-manifest-with-trailing-bytes.md)
 - [A member skipped a recreated topic's first records, and committed its epoch](bug-member-commits-new-epoch-after-skip.md)
+- [At its memory limits a broker closed live producers (T19)](bug-memory-limit-closes-producers.md)
 - [librdkafka consumers stalled for 30 s after rapid leader changes](bug-metadata-refresh-per-partition.md)
 - [An admin client did not find a group during its migration](bug-migrating-group-not-found.md)
 - [A librdkafka group could not migrate after a static member's restart](bug-migration-refused-after-static-restart.md)
