@@ -5,17 +5,12 @@ import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.call.CallProtocol;
-import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.runtime.Timer;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -31,24 +26,13 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
  */
 final class OffsetFetchForwarder {
     private static final int MAX_BODY_BYTES = PeerNetwork.MAX_MESSAGE_BYTES / 2;
-
-    /** Below the recommended {@code socket.timeout.ms}, and above the time after which a call is relayed. */
-    private static final long CALL_TIMEOUT_MS = 800;
-
-    /** librdkafka looks the coordinator up only if its reconnection is delayed, which takes two disconnects in quick succession. */
-    private static final long SUSPENSION_MS = 5_000;
-
     private static final Reply FAILURE = new Reply(ByteBuffer.allocate(0));
     private static final CallProtocol<Request, Reply> PROTOCOL = new CallProtocol<>(
             PeerService.OFFSET_FETCH, Codec.deriveFrom(Request.class), Codec.deriveFrom(Reply.class), FAILURE);
 
-    private final EventLoop loop;
     private final ControllerChannel controller;
     private final OffsetFetchApi offsetFetches;
     private final CallChannel<Request, Reply> calls;
-
-    /** Until when nothing is forwarded to a coordinator whose call has timed out, unless it answers meanwhile. */
-    private final Map<Integer, Long> suspensionEndMsByBrokerId = new HashMap<>();
 
     /** {@code body} is an OffsetFetch request of {@code version} for one group. */
     record Request(String groupId, int version, ByteBuffer body) {}
@@ -57,11 +41,16 @@ final class OffsetFetchForwarder {
     record Reply(ByteBuffer body) {}
 
     OffsetFetchForwarder(NodeRuntime runtime, ControllerChannel controller, OffsetFetchApi offsetFetches) {
-        loop = runtime.loop();
         this.controller = controller;
         this.offsetFetches = offsetFetches;
         calls = new CallChannel<>(
-                runtime, controller, PROTOCOL, request -> findCoordinatorId(request.groupId()), this::answerRequest);
+                runtime,
+                controller,
+                PROTOCOL,
+                request -> CallChannel.findLiveLeader(
+                        controller.getImage(),
+                        CoordinatorPartitionRouter.findOffsetsPartition(controller.getImage(), request.groupId())),
+                this::answerRequest);
     }
 
     /** Passes the local response to {@code callback} if this broker is the coordinator, or if the coordinator does not answer. */
@@ -75,41 +64,12 @@ final class OffsetFetchForwarder {
             String groupId = request.groups().isEmpty()
                     ? request.groupId()
                     : request.groups().getFirst().groupId();
-            callCoordinator(
+            calls.sendRequest(
                     new Request(groupId, version, encodeMessage(request, version)),
                     reply -> callback.accept(
                             reply.body().hasRemaining()
                                     ? new OffsetFetchResponseData(new ByteBufferAccessor(reply.body()), version)
                                     : response));
-        });
-    }
-
-    private int findCoordinatorId(String groupId) {
-        return CallChannel.findLiveLeader(
-                controller.getImage(), CoordinatorPartitionRouter.findOffsetsPartition(controller.getImage(), groupId));
-    }
-
-    /** A client that waits until its own timeout reconnects to this broker, although it may reach the coordinator itself. */
-    private void callCoordinator(Request request, Consumer<Reply> callback) {
-        int coordinatorId = findCoordinatorId(request.groupId());
-        if (loop.getMonotonicMs() < suspensionEndMsByBrokerId.getOrDefault(coordinatorId, Long.MIN_VALUE)) {
-            callback.accept(FAILURE);
-            return;
-        }
-        AtomicBoolean timedOut = new AtomicBoolean();
-        Timer timer = loop.scheduleMs(CALL_TIMEOUT_MS, () -> {
-            timedOut.set(true);
-            suspensionEndMsByBrokerId.put(coordinatorId, loop.getMonotonicMs() + SUSPENSION_MS);
-            callback.accept(FAILURE);
-        });
-        calls.sendRequest(request, reply -> {
-            if (reply.body().hasRemaining()) {
-                suspensionEndMsByBrokerId.remove(coordinatorId);
-            }
-            if (!timedOut.get()) {
-                timer.cancel();
-                callback.accept(reply);
-            }
         });
     }
 
