@@ -75,3 +75,37 @@ Nothing was run. New tests were read only where they replace old ones.
 | `BackpressureTest.syncOverASecondKeepsTheIsrIfTheLeadersSyncWasAlmostAsSlow` | No longer expected to fail | Fixed |
 | `PartialFailureTest.leaderKeepsAFollowerThatAcknowledgesLate` | Expects no shrink, also without congestion towards clients | The same |
 | `RestoredControllersTest.controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer` | Its set-up delays controller 102 | It needs a copy to win the first election, which depended on random timeouts. It still fails as expected |
+
+## A second independent review
+
+A reader who wrote none of the changes compared the tests of 791eaec7 with those of commit **584c39b5**, the last one read. The review also covers later edits of tests that were added in that range.
+The changed tests of sockets and metrics were run, and the numbers below were measured with their fixtures. The other verdicts are by reading; no seed or mutation was run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `InputBudgetTest` (3008e497) | Omits io_uring | **WEAKER.** The transport was removed after it failed, and no expected failure shows the open bug. With io_uring, 1 of 6 runs closed live clients, without added load. The deleted `largeRequestOfLiveClientIsNotSuspendedWhileBuffersAreFilling` covered that transport |
+| `MemoryBudgetTest.admitsNoMoreIncompleteRequestsThanTheTransportHolds`; `KafkaListenerTest.largeRequestOfLiveClient…` | Deleted for `InputBudgetTest.answersAllRequestsThatArriveConcurrently` | **WEAKER.** The first kept requests incomplete for 10 s; the replacement does so for 100 round trips. Since 3008e497 its transfer timeout of 600 s also makes the silence timeout 20 s instead of 1 s. With the default, a pause of 3 s closed 2 of its 60 producers, and 5 s closed 12; with 600 s, none |
+| `OfflinePartitionOperator` | Also forces an election while a forced one is pending and two logs are lost | **WEAKER.** The operator and the runbook were changed after seed 1100001092 stalled. The case is plausible, and the guard against lost records remains. But it also acts if an ISR member has an intact log, where R8 must elect by itself. No scenario pins the case |
+| `UtilizationTargetTest` | 200 samples instead of 100, in all rows | **WEAKER.** The earlier rows still converge within 95; only the new row needs 160 |
+| `PartialFailureTest.leaderKeepsAFollowerThatAcknowledgesLate` | No longer sets network congestion, and never expects a shrink | The new expectation is intended. **WEAKER** coverage: congestion still affects a leader's handover through `SyncTimeout.isLeaderOverloaded`, and no replication test sets it |
+| `TopicMetadataCacheTest` | Over 512 partitions instead of 128, for blocks of 256 instead of 32 | Slightly **WEAKER**: it requires three blocks instead of five |
+| `BackpressureTest.slowSyncOfLaggingFollower…` | Syncs of 1.3 s instead of 0.8 | Follows an intended timeout of 1 s instead of 0.5, which Z6 allows. Both sides of it are tested, and the tests of stopped followers keep their limits |
+| `LoadSheddingTest`, `SlowDiskTest` (new, then edited) | Receivers may gain 20% instead of 15%, and the other brokers wait 20 ms instead of 100; 2 limited batches instead of 6 | Follow policy changes in the same commits, which add cases for the new policies |
+| `CongestionDetectorTest` | Four rows replace "3,000/s, 100 ms: no delay" | As strict: the threshold changed on purpose, and both sides are tested |
+| `KafkaListenerTest.closesTheLargestHolderWhenBuffersAreFull` | Transfer timeout of 30 s instead of 600 | As strict: it exceeds the test's wait of 20 s |
+| `RestoredControllersTest` (11348f70) | The set-up delays one controller | As strict: the delay ends before the measured part, and a failed set-up is no expected failure |
+| `MetadataResponseTest` | 800 partitions; skips the topic count | As strict: the same number of blocks, and the broker list must be shared too |
+| `OpenCoordinatorLoadTest`, `OpenTransactionStallsTest`, `OpenBucketStallsTest`, `BackpressureTest.syncOverASecond…` | Moved, or no longer expected to fail | Stricter, with the same assertions |
+| `PartialFailureCheck`, `Mutation` | A check and a mutation for congested controllers; one mutation follows a moved call | Stricter |
+| `DeferredIsrShrinkTest` | Added and deleted | Withdrawn with its feature |
+| `topic-deletions.patch` | The client that creates the groups reconnects | Only the set-up; the limit of 5 s is unchanged |
+| Other tests, fixtures, simulated clients and scripts | Additions, and defaults that keep the behavior | As strict |
+
+### New tests
+
+- Each asserts something.
+- `InputBudgetTest` and `KafkaListenerTest.replacesIdleConnectionAtTheLimit` use real time and threads. Without io_uring, 252 runs of them and of `closesTheLargestHolder…` passed beside eight busy threads on two cores.
+  `awaitReads` still assumes that 100 round trips fill a third of the limit; that kind of premise has failed under load before. It should wait for the condition.
+- `MonitoringServerTest.allocatesASmallMultipleOfItsOutput` also passes without the JIT compiler.
+- Four expected failures lack `runSetUp`, so a failed assertion of their set-up would pass for the bug: `restoreBeginsAboveGapsOfAbandonedHistory`, `uploadedCommitIsKeptAfterFirstRecordWasDeleted`, `failedDeletionAllowsTheCommit` and `commitOfKafkaGoSucceedsOnPooledConnection…`.
+- `GroupListingTest.largeListingIsSerializedOffTheStateThread` only detects a worker named `listing`, and would not notice another fix.

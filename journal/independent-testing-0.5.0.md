@@ -48,7 +48,7 @@ One run each of a rollback campaign, of procedures with full disks, and of earli
 | [kafka-go's pooled commits were refused](bug-kafka-go-commits-refused.md), a regression | Open; down from 36% to 5 to 8% |
 | [A late SyncGroup was accepted](bug-late-sync.md), a lead that a unit test confirmed | Fixed |
 | [kafka-go read nothing after an undeletion](bug-kafka-go-stalls-after-undeletion.md) | Fixed |
-| [librdkafka waited at a former coordinator](bug-librdkafka-waits-at-former-coordinator.md) | Fixed |
+| [librdkafka waited at a former coordinator](bug-librdkafka-waits-at-former-coordinator.md) | Open; its fix was undone |
 | [franz-go stays at a frozen coordinator](bug-franz-go-stays-at-frozen-coordinator.md) | Open |
 
 All but the SyncGroup depend on how one library behaves, and five on Go clients, which CI does not run. The findings' other leads and inconclusive runs were not followed up.

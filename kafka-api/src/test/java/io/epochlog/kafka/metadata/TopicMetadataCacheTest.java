@@ -40,7 +40,7 @@ class TopicMetadataCacheTest {
     @Test
     void equalsKafkasEncodingAfterEveryChangeAndKeepsEarlierResponses() {
         applyRecords(List.of(new MetadataRecord.PutTopic(TOPIC_ID, "events", TopicConfig.DEFAULTS)));
-        for (int round = 0; round < 600; round++) {
+        for (int round = 0; round < 1300; round++) {
             short version = (short) random.nextInt(ApiKeys.METADATA.latestVersion() + 1);
             Topic topic = Objects.requireNonNull(image.findTopic(TOPIC_ID));
             MetadataResponseTopic actual = cache.getResponseTopic(image, topic, version);
@@ -60,7 +60,7 @@ class TopicMetadataCacheTest {
             cache.getResponseTopic(image, Objects.requireNonNull(image.findTopic(TOPIC_ID)), version);
             assertThat(encodeTopic(actual, version)).isEqualTo(encodeTopic(expected, version));
         }
-        assertThat(partitionCount).isGreaterThan(512);
+        assertThat(partitionCount).isGreaterThan(1024);
     }
 
     /** R4: lists only the live members of the recorded ISR. */
