@@ -2,6 +2,17 @@
 
 **Found by** an independent tester, a model, [at full size](full-size-0.4.0.md).
 
+**The transport part of the fix was reverted**, so causes 2 and 3 are open. `MemoryBudgetTest.admitsNoMoreIncompleteRequestsThanTheTransportHolds` is again an expected failure for cause 2.
+What follows about `InputBudget`, its test and the transfer timeout describes `experiments/saturated-link/input-budget.patch`. The reasons:
+
+- An independent tester, a model, found a regression with default settings. 1,400 slow producers of 120 KB held the reservations, and a healthy producer waited 9.0, 9.7 and 12.7 s instead of 0.03 s.
+- A reviewer found that it closed live clients with io_uring (1 of 6 runs) and after a pause of 3 s (2 of 60 producers). Two tests that it had replaced were stricter; both are restored.
+- No run on real processes showed a gain.
+
+After the revert, the slowest healthy request of that case took 0.14 s (one run).
+
+Not tried: requests that are complete in the kernel could bypass the queue, and a holder below a minimum rate could lose its reservation.
+
 **Symptom.** A coordinator with a long response queue closed 34 to 45 connections a second for memory. Their clients repeated 210 to 469 batches a second,
 and its output fell from 50 to 4 MB/s for good. A known issue described the same closes for large requests on a saturated link.
 

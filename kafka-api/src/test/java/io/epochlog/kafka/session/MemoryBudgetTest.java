@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class MemoryBudgetTest {
     private static final int MIB = 1 << 20;
@@ -72,6 +74,20 @@ class MemoryBudgetTest {
         joining.sendRequest(new JoinGroupRequestData());
         cluster.simulation.runForMs(5);
         assertThat(admittedClients).containsExactly(silent, joining, last);
+    }
+
+    /** On a slow link all admitted requests are still arriving, and the transport closes connections above 192 MiB. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void admitsNoMoreIncompleteRequestsThanTheTransportHolds() {
+        for (int count = 0; count < 80; count++) {
+            announceRequest();
+        }
+        cluster.simulation.runForMs(10_000);
+
+        assertThat(admittedClients.size() * 10 <= 192)
+                .as("admittedCount=%d fits", admittedClients.size())
+                .isTrue();
     }
 
     /** A broker whose response queue is long has committed these requests, and holds only their results. */

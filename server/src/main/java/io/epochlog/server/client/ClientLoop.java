@@ -34,6 +34,9 @@ final class ClientLoop {
     /** The extra {@link Mailbox} cost of a request that is not handled in place, such as Metadata. */
     private static final int DECODED_REQUEST_COST = 3;
 
+    /** Longer than the round trip to any live client. */
+    private static final long RESUMED_REQUEST_WINDOW_MS = 1000;
+
     private final IoLoop loop;
     private final ClientLimits limits;
     private final long maxBufferedBytes;
@@ -51,7 +54,7 @@ final class ClientLoop {
     private final AtomicLong bufferedBytes = new AtomicLong();
     private final SharedBlocks sharedBlocks = new SharedBlocks(this::addBufferedBytes);
     private final ByteBuffer sliceBuffer = ByteBuffer.allocateDirect(ResponseBacklog.SLICE_BYTES);
-    private final InputBudget inputBudget;
+    private long resumedRequestMs = Long.MIN_VALUE;
 
     ClientLoop(
             IoLoop loop,
@@ -60,8 +63,7 @@ final class ClientLoop {
             int loopCount,
             LongSupplier totalBufferedBytes,
             ThrottledLog log,
-            Metrics.Counter rejections,
-            Metrics.Counter inputWaits) {
+            Metrics.Counter rejections) {
         this.loop = loop;
         this.limits = limits;
 
@@ -70,8 +72,6 @@ final class ClientLoop {
         this.rejections = rejections;
         // One request of the largest size must fit, however many loops share the limit.
         maxBufferedBytes = Math.max(limits.maxBufferedBytes() / loopCount, 2L * limits.maxRequestBytes());
-        inputBudget = new InputBudget(
-                loop, maxBufferedBytes, limits.transferTimeoutMs(), bufferedBytes::get, sockets::size, inputWaits);
         readySockets = new ReadySockets(loop);
         boolean shared = loop.equals(stateLoop);
         toStateLoop = shared ? null : new Mailbox(loop, stateLoop, MAX_COST_IN_FLIGHT);
@@ -194,8 +194,17 @@ final class ClientLoop {
         bufferedBytes.setRelease(getBufferedBytes() + byteCount);
     }
 
-    InputBudget getInputBudget() {
-        return inputBudget;
+    void recordResumedRequest() {
+        resumedRequestMs = loop.getMonotonicMs();
+    }
+
+    /**
+     * Returns whether a stalled large request may pass its admission on. Distant clients stall once per round trip. While
+     * their incomplete requests accumulate, admitting further ones would exceed the limit and close live connections.
+     */
+    boolean canSuspendRequests() {
+        return getBufferedBytes() <= maxBufferedBytes / 3
+                || resumedRequestMs < loop.getMonotonicMs() - RESUMED_REQUEST_WINDOW_MS;
     }
 
     /** Thread-safe. */
@@ -204,8 +213,7 @@ final class ClientLoop {
     }
 
     /**
-     * The {@link InputBudget} keeps clients that send and read below the limit. Over it, this closes the connections that have
-     * held the most memory for the longest time. Ranking visits every
+     * If over the limit, closes the connections that have held the most memory for the longest time. Ranking visits every
      * connection, so one ranking frees a sixteenth of the limit more than is needed.
      */
     void enforceBufferLimit() {

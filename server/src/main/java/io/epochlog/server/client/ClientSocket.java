@@ -17,13 +17,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The network side of a client connection, confined to its {@link ClientLoop}. A request is dispatched as soon as it is
  * read. It is queued instead while the session is paused, the state thread is behind, or the loop or the connection has
- * used its budget; connections then dispatch in low-priority tasks, in rotation. Reading stops while the queue is long,
- * or as the {@link InputBudget} requires.
+ * used its budget; connections then dispatch in low-priority tasks, in rotation. Reading stops while the queue is long.
  *
  * <p>Invariant: {@code accountedBytes} is this socket's part of the loop's buffered bytes without its backlog, and 0 once
  * closed. Between calls, a backlog exists only while {@code unsentBytes} is positive.
  */
-final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
+final class ClientSocket implements SocketIo.Listener {
     /** A request of this size is read only once the session has admitted it. Under overload it waits in the kernel. */
     static final int LARGE_REQUEST_BYTES = 128 * 1024;
 
@@ -52,7 +51,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
 
     private final ClientLoop owner;
     private final IoLoop loop;
-    private final InputBudget budget;
     private final Channel channel;
     private final SocketIo io;
     private final SessionLink link;
@@ -67,18 +65,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
     /** Whether the incomplete request has lost its admission. */
     private boolean stalled;
 
-    /** That of the incomplete request. It is released while the session is paused. */
-    private InputBudget.@Nullable Reservation reservation;
-
-    /** Whether the incomplete request has lost its reservation, and no byte has arrived since. */
-    private boolean silent;
-
-    /** When a byte last arrived, or reading resumed. */
-    private long readMs;
-
-    /** For how long the incomplete request had been read when reading stopped. */
-    private long previousTransferMs;
-
     private @Nullable ResponseBacklog backlog;
     private boolean writingBacklog;
     private long reportedSharedBytes;
@@ -87,7 +73,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
     private long unsentBytes;
     private int encryptedBytes;
     private long accountedBytes;
-    private long accountedInputBytes;
 
     /** When the client last completed a request, began one, or became able to send. */
     private long inputProgressMs;
@@ -123,7 +108,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
         this.channel = channel;
         this.link = link;
         loop = owner.getLoop();
-        budget = owner.getInputBudget();
         framer = new RequestFramer(owner.getLimits().maxRequestBytes());
         io = owner.createSocketIo(channel, this);
     }
@@ -133,7 +117,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
         this.owner = owner;
         this.link = link;
         loop = owner.getLoop();
-        budget = owner.getInputBudget();
         channel = previous.channel;
         framer = previous.framer;
         io = previous.io.attachSocket(owner, this);
@@ -172,11 +155,7 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
 
     @Override
     public int getReadLimitBytes() {
-        if (!budget.isRestricted()) {
-            return framer.getReadLimitBytes();
-        }
-        return budget.computeReadAheadBytes()
-                + (reservation != null && reservation.isGranted() ? framer.getMissingBytes() : 0);
+        return framer.getReadLimitBytes();
     }
 
     /** A network thread leaves the session's cache lines to the state thread. */
@@ -193,15 +172,10 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
             updateAuthentication();
         }
         long nowNanos = loop.beginEvent();
-        long previousReadMs = readMs;
-        readMs = TimeUnit.NANOSECONDS.toMillis(nowNanos);
-        silent = false;
-        loop.getReadStatistics().recordRead(input.remaining(), readMs - inputProgressMs);
+        loop.getReadStatistics()
+                .recordRead(input.remaining(), TimeUnit.NANOSECONDS.toMillis(nowNanos) - inputProgressMs);
         boolean progressed = !framer.hasIncompleteRequest();
         boolean announced = framer.getAnnouncedBytes() > 0;
-        if (announced) {
-            budget.recordContinuation(readMs - previousReadMs, readMs);
-        }
 
         for (int count = 0; !closing && !prefixRejected && readPrefix(input); count++) {
             ByteBuffer request = framer.readRequest(input, owner.getRequestBuffer());
@@ -220,8 +194,7 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
             progressed = true;
         }
         if (progressed) {
-            inputProgressMs = readMs;
-            previousTransferMs = 0;
+            inputProgressMs = TimeUnit.NANOSECONDS.toMillis(nowNanos);
         }
         updateFlowControl();
         owner.enforceBufferLimit();
@@ -275,24 +248,7 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
         paused = sessionPaused;
         if (!paused) {
             updateFlowControl();
-        } else if (reservation != null) {
-            reservation.releaseBytes();
         }
-    }
-
-    /** A client that has stopped sending keeps only the bytes that it has sent, until the transfer timeout. */
-    @Override
-    public void releaseIfSilent(long deadlineMs) {
-        if (reading && readMs < deadlineMs) {
-            discardReservation();
-            silent = true;
-        }
-    }
-
-    @Override
-    public void handleGrant() {
-        loop.requestImmediatePoll();
-        updateFlowControl();
     }
 
     int prefetchWrite() {
@@ -416,9 +372,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
     private void leaveLoop() {
         owner.addBufferedBytes(-accountedBytes);
         accountedBytes = 0;
-        budget.addInputBytes(-accountedInputBytes);
-        accountedInputBytes = 0;
-        discardReservation();
         owner.removeSocket(this);
     }
 
@@ -486,7 +439,6 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
 
     private void acceptRequest(ByteBuffer request, boolean withinBudget) {
         awaitingFirstRequest = false;
-        discardReservation();
         if (stallTimer != null) {
             stallTimer.cancel();
             stallTimer = null;
@@ -556,6 +508,9 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
         });
         boolean resumed = stalled;
         stalled = false;
+        if (resumed) {
+            owner.recordResumedRequest();
+        }
         owner.runOnStateLoop(() -> link.getSession().admitLargeRequest(sizeBytes, resumed, onAdmitted));
     }
 
@@ -567,35 +522,11 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
             }
             if (framer.getReceivedBytes() != previousReceivedBytes) {
                 scheduleStallCheck(framer.getReceivedBytes());
-            } else {
+            } else if (owner.canSuspendRequests()) {
                 stalled = true;
                 owner.runOnStateLoop(() -> link.getSession().suspendLargeRequest());
             }
         });
-    }
-
-    /** Returns whether the budget lets the incomplete request grow. Requests its reservation once it could be dispatched. */
-    private boolean tryReserveRequest() {
-        boolean dispatchable = queuedBytes == 0 && !paused;
-        if (reservation == null) {
-            if (silent || !budget.isRestricted() || framer.getAnnouncedBytes() <= budget.computeReadAheadBytes()) {
-                return true;
-            }
-            if (!dispatchable) {
-                return false;
-            }
-            reservation = budget.reserveBytes(framer.getAnnouncedBytes(), this);
-        } else if (dispatchable) {
-            reservation.requestBytes();
-        }
-        return reservation.isGranted();
-    }
-
-    private void discardReservation() {
-        if (reservation != null) {
-            reservation.releaseBytes();
-            reservation = null;
-        }
     }
 
     /** Changing whether a socket is read costs a system call, so a pause takes effect only once the queue is long. */
@@ -603,21 +534,15 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
         if (closed || moving) {
             return;
         }
-        long inputBytes = queuedBytes + framer.getAllocatedBytes();
-        if (inputBytes != accountedInputBytes) {
-            budget.addInputBytes(inputBytes - accountedInputBytes);
-            accountedInputBytes = inputBytes;
-        }
         if (inputPending != (queuedBytes > 0 || framer.hasIncompleteRequest())) {
             inputPending = queuedBytes > 0 || framer.hasIncompleteRequest();
         }
-        long heldBytes = inputBytes + unsentBytes + encryptedBytes;
+        long heldBytes = queuedBytes + unsentBytes + encryptedBytes + framer.getAllocatedBytes();
         if (heldBytes != accountedBytes) {
             owner.addBufferedBytes(heldBytes - accountedBytes);
             accountedBytes = heldBytes;
         }
-        boolean reserved = framer.getMissingBytes() == 0 || tryReserveRequest();
-        if (reserved && admission == Admission.NEEDED && queuedBytes == 0 && canDispatch()) {
+        if (admission == Admission.NEEDED && queuedBytes == 0 && canDispatch()) {
             requestAdmission();
         }
         if (queuedBytes > 0 && !dispatchScheduled && canDispatch()) {
@@ -626,25 +551,10 @@ final class ClientSocket implements SocketIo.Listener, InputBudget.Holder {
         }
         if (disconnected && queuedBytes == 0) {
             closeNow();
-        } else if (!disconnected) {
-            boolean queueShort = queuedBytes == 0 || (queuedBytes < MAX_QUEUED_BYTES && !budget.isRestricted());
-            setReading(reserved && queueShort && admission == Admission.GRANTED);
+        } else if (!disconnected && reading != (queuedBytes < MAX_QUEUED_BYTES && admission == Admission.GRANTED)) {
+            reading = !reading;
+            inputProgressMs = loop.getMonotonicMs();
+            io.setReading(reading);
         }
-    }
-
-    /** The transfer timeout stops while the socket is not read. It does not restart, or a slow request would never expire. */
-    private void setReading(boolean newReading) {
-        if (reading == newReading) {
-            return;
-        }
-        reading = newReading;
-        readMs = loop.getMonotonicMs();
-        if (reading) {
-            inputProgressMs = readMs - previousTransferMs;
-        } else {
-            previousTransferMs = framer.hasIncompleteRequest() ? readMs - inputProgressMs : 0;
-            inputProgressMs = readMs;
-        }
-        io.setReading(reading);
     }
 }

@@ -84,9 +84,6 @@ public final class KafkaListener {
         rejections = metrics.createCounter(
                 "client_connections_rejected_total", "Client connections closed for exceeding a limit or a timeout.");
         metrics.registerGauge("client_connections", "Open client connections.", () -> connectionCount);
-        Metrics.Counter inputWaits = metrics.createCounter(
-                "client_request_memory_waits_total",
-                "Requests that waited in the kernel for client.max.buffered.bytes.");
         List<IoLoop> loops = networkLoops.isEmpty() ? shardLoops : networkLoops;
         for (IoLoop loop : loops) {
             clientLoops.add(new ClientLoop(
@@ -96,8 +93,7 @@ public final class KafkaListener {
                     loops.size(),
                     this::sumBufferedBytes,
                     log,
-                    rejections,
-                    inputWaits));
+                    rejections));
         }
     }
 

@@ -103,13 +103,9 @@ final class RequestFramer {
 
     /** Returns how many bytes the next read may take. Positive also after an invalid length prefix. */
     int getReadLimitBytes() {
-        return READ_AHEAD_BYTES + getMissingBytes();
-    }
-
-    /** Returns how many bytes the incomplete request lacks, or 0 without a valid length prefix. */
-    int getMissingBytes() {
         int announcedBytes = getAnnouncedBytes();
-        return announcedBytes > 0 && announcedBytes <= maxRequestBytes ? announcedBytes - receivedBytes : 0;
+        return READ_AHEAD_BYTES
+                + (announcedBytes > 0 && announcedBytes <= maxRequestBytes ? announcedBytes - receivedBytes : 0);
     }
 
     int getReceivedBytes() {

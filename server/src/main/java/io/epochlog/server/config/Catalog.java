@@ -214,7 +214,7 @@ public final class Catalog {
                 "client.max.buffered.bytes",
                 "maxBufferedBytes",
                 createRange("bytes", MIB, 64 * GIB),
-                "Unhandled requests plus unsent responses. From a third of it, requests wait in the kernel. Above it, the connection that has held the most for longest is closed.");
+                "Unhandled requests plus unsent responses. Above it, the connection that has held the most for longest is closed.");
         limits.expose(
                 "client.transfer.timeout.ms",
                 "transferTimeoutMs",

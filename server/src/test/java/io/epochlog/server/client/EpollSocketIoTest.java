@@ -56,7 +56,7 @@ class EpollSocketIoTest {
     void neverBypassesAHandlerSuchAsTls() throws IOException {
         IoLoop loop = fixture.startLoop(Transport.EPOLL);
         ClientLoop clientLoop = new ClientLoop(
-                loop, loop, ClientLimits.DEFAULTS, 1, () -> 0, new ThrottledLog(ClientLoop.class), _ -> {}, _ -> {});
+                loop, loop, ClientLimits.DEFAULTS, 1, () -> 0, new ThrottledLog(ClientLoop.class), _ -> {});
         EpollSocketChannel channel = new EpollSocketChannel();
         assertThat(clientLoop.createSocketIo(channel, null)).isInstanceOf(EpollSocketIo.class);
         channel.pipeline().addLast(new ChannelOutboundHandlerAdapter());

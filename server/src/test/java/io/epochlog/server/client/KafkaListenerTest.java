@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
@@ -385,8 +386,7 @@ class KafkaListenerTest {
 
     @Test
     void closesTheLargestHolderWhenBuffersAreFull() throws Exception {
-        // The third request is read once the second has been silent for a thirtieth of the transfer timeout.
-        startListener(new ClientLimits(MIB, 100, 2 * MIB, LoopFixture.TIMEOUT_MS + 10_000, LONG_TIMEOUT_MS));
+        startListener(new ClientLimits(MIB, 100, 2 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
         Socket healthy = connect();
         for (int index = 0; index < 50; index++) {
             connect().getOutputStream().write(encodeInt(MIB));
@@ -472,6 +472,26 @@ class KafkaListenerTest {
     }
 
     @Test
+    void largeRequestOfLiveClientIsNotSuspendedWhileBuffersAreFilling() throws Exception {
+        startListener(new ClientLimits(MIB, 10, 2 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        Socket live = connect();
+        live.getOutputStream().write(encodeInt(EchoSession.REPORTED_REQUEST_BYTES));
+        assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("admitted", "suspended");
+        connect()
+                .getOutputStream()
+                .write(ByteBuffer.allocate(3 * MIB / 4).putInt(MIB).array());
+        // Suspensions end above a third of the limit of 2 MiB.
+        Socket other = connect();
+        while (listener.sumBufferedBytes() <= 2 * MIB / 3) {
+            assertAnswers(other);
+        }
+
+        live.getOutputStream().write(0);
+        assertThat(takeNext(events)).isEqualTo("resumed");
+        assertThat(events.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
     void tellsItsTrackerOfEachClosedConnection() throws Exception {
         startListener(ClientLimits.DEFAULTS);
         Socket open = connect();
@@ -524,16 +544,16 @@ class KafkaListenerTest {
                 .isEqualTo(-1);
     }
 
-    static void assertAnswers(Socket socket) throws IOException {
+    private static void assertAnswers(Socket socket) throws IOException {
         sendRequest(socket, new byte[] {7, 8});
         assertThat(readResponse(socket)).containsExactly(7, 8);
     }
 
-    static byte[] encodeInt(int value) {
+    private static byte[] encodeInt(int value) {
         return ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
     }
 
-    static void sendRequest(Socket socket, byte... request) {
+    private static void sendRequest(Socket socket, byte... request) {
         try {
             socket.getOutputStream()
                     .write(ByteBuffer.allocate(4 + request.length)
@@ -545,7 +565,7 @@ class KafkaListenerTest {
         }
     }
 
-    static byte[] readResponse(Socket socket) throws IOException {
+    private static byte[] readResponse(Socket socket) throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
         return input.readNBytes(input.readInt());
     }
