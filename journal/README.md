@@ -355,6 +355,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
 - [A restore moved offsets below a stored position](bug-restore-moves-offsets-back.md)
 - [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)
+- [A consumer skips records after the restore of a newer backup (partly open)](bug-restore-of-newer-backup-skips-records.md)
 - [`quarantine restore` overwrote a key that was updated while it ran](bug-restore-overwrites-concurrent-update.md)
 - [A restored cluster used offsets again](bug-restore-reuses-offsets.md)
 - [`quarantine restore` skipped a committed transaction whose marker followed the election](bug-restore-skips-committed-transaction.md)

@@ -10,12 +10,12 @@
 
 - The gap grows by 5,000 offsets for each millisecond since the backup's retention checkpoint, modulo 55 hours. Two restores of one backup that are an hour apart are thus in order with a probability of 98% instead of 50%, if the clocks agree.
 - A position far above the log end gets `POLICY_VIOLATION` after a restore gap, so the consumer stops instead of skipping. The leader logs where the new records begin.
-- An epoch above the leader's diverges at the first restore gap. The last one could make the consumer skip records.
 
 | Option | Result |
 |---|---|
 | A gap that orders all histories | Each later gap adds 10^12, so it would need that much for each minute: 15 GB of gap batches for a year, and offsets above 2^53 |
 | The same rate modulo 23 days | Built first. With up to 310 KB of gap batches for each restore, 3 of 58 restore seeds did not finish their uploads in time |
+| An epoch above the leader's diverges at the first restore gap | Built and reverted: [the consumer skipped records of a newer backup](bug-restore-of-newer-backup-skips-records.md). It diverges at the log start |
 | Serve the first new record | Clients drop records below their position |
 | Answer the reset's ListOffsets with the gap's end | A false latest offset: an application that rebuilds its state would stop early |
 

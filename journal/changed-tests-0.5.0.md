@@ -85,7 +85,7 @@ The changed tests of sockets and metrics were run, and the numbers below were me
 |---|---|---|
 | `InputBudgetTest` (3008e497) | Omits io_uring | **WEAKER.** The transport was removed after it failed, and no expected failure shows the open bug. With io_uring, 1 of 6 runs closed live clients, without added load. The deleted `largeRequestOfLiveClientIsNotSuspendedWhileBuffersAreFilling` covered that transport |
 | `MemoryBudgetTest.admitsNoMoreIncompleteRequestsThanTheTransportHolds`; `KafkaListenerTest.largeRequestOfLiveClient…` | Deleted for `InputBudgetTest.answersAllRequestsThatArriveConcurrently` | **WEAKER.** The first kept requests incomplete for 10 s; the replacement does so for 100 round trips. Since 3008e497 its transfer timeout of 600 s also makes the silence timeout 20 s instead of 1 s. With the default, a pause of 3 s closed 2 of its 60 producers, and 5 s closed 12; with 600 s, none |
-| `OfflinePartitionOperator` | Also forces an election while a forced one is pending and two logs are lost | **WEAKER.** The operator and the runbook were changed after seed 1100001092 stalled. The case is plausible, and the guard against lost records remains. But it also acts if an ISR member has an intact log, where R8 must elect by itself. No scenario pins the case |
+| `OfflinePartitionOperator` | Also forces an election while a forced one is pending and two logs are lost | **WEAKER.** The operator and the runbook were changed after seed 1100001092 stalled. The case is plausible, and the guard against lost records remains. But it also acts if an ISR member has an intact log, where R8 must elect by itself. No scenario pins the case. Since corrected: every ISR member must have lost its log |
 | `UtilizationTargetTest` | 200 samples instead of 100, in all rows | **WEAKER.** The earlier rows still converge within 95; only the new row needs 160 |
 | `PartialFailureTest.leaderKeepsAFollowerThatAcknowledgesLate` | No longer sets network congestion, and never expects a shrink | The new expectation is intended. **WEAKER** coverage: congestion still affects a leader's handover through `SyncTimeout.isLeaderOverloaded`, and no replication test sets it |
 | `TopicMetadataCacheTest` | Over 512 partitions instead of 128, for blocks of 256 instead of 32 | Slightly **WEAKER**: it requires three blocks instead of five |
@@ -107,5 +107,5 @@ The changed tests of sockets and metrics were run, and the numbers below were me
 - `InputBudgetTest` and `KafkaListenerTest.replacesIdleConnectionAtTheLimit` use real time and threads. Without io_uring, 252 runs of them and of `closesTheLargestHolder…` passed beside eight busy threads on two cores.
   `awaitReads` still assumes that 100 round trips fill a third of the limit; that kind of premise has failed under load before. It should wait for the condition.
 - `MonitoringServerTest.allocatesASmallMultipleOfItsOutput` also passes without the JIT compiler.
-- Four expected failures lack `runSetUp`, so a failed assertion of their set-up would pass for the bug: `restoreBeginsAboveGapsOfAbandonedHistory`, `uploadedCommitIsKeptAfterFirstRecordWasDeleted`, `failedDeletionAllowsTheCommit` and `commitOfKafkaGoSucceedsOnPooledConnection…`.
+- Four expected failures lack `runSetUp`, so a failed assertion of their set-up would pass for the bug: `restoreBeginsAboveGapsOfAbandonedHistory`, `uploadedCommitIsKeptAfterFirstRecordWasDeleted`, `failedDeletionAllowsTheCommit` and `commitOfKafkaGoSucceedsOnPooledConnection…`. They have it now.
 - `GroupListingTest.largeListingIsSerializedOffTheStateThread` only detects a worker named `listing`, and would not notice another fix.

@@ -38,9 +38,7 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 ? state.hasOutdatedMember() && areLogsAmbiguous(state, listLogs(partitionId, brokers))
                 : lostLogCount >= 2
                         && state.lastForcedEpoch() >= 0
-                        && (state.hasRecoveredMember()
-                                || state.isForcedElectionPending()
-                                || isForcedIsrLost(partitionId, state, brokers));
+                        && (state.hasRecoveredMember() || isForcedIsrLost(partitionId, state, brokers));
         if (needsElection && isHighestLogComplete(partitionId, brokers)) {
             int senderId = brokers.getFirst().getBrokerId();
             ForcedElectionFault.declareReplacedProcessesStopped(cluster, senderId);
@@ -48,11 +46,12 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
         }
     }
 
-    /** Returns whether the last started epoch was forced, and each member of its ISR has lost its log. */
+    /** Returns whether a forced election is pending or began the last started epoch, and each ISR member has lost its log. */
     private static boolean isForcedIsrLost(
             PartitionId partitionId, PartitionState state, List<SimulatedBroker> brokers) {
-        return state.lastStart() != null
-                && state.lastStart().epoch() == state.lastForcedEpoch()
+        boolean isForced = state.isForcedElectionPending()
+                || (state.lastStart() != null && state.lastStart().epoch() == state.lastForcedEpoch());
+        return isForced
                 && brokers.stream()
                                 .filter(broker -> state.findIsrMember(broker.getBrokerId()) != null
                                         && broker.node().getController().isLogLost(partitionId))

@@ -1,7 +1,6 @@
 package io.epochlog.replication.api;
 
 import io.epochlog.metadata.LogPosition;
-import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.order.RequestOrder;
 import java.nio.ByteBuffer;
@@ -114,15 +113,6 @@ public interface PartitionLeader extends ReadableReplica {
     @Override
     default long getEarliestOffset() {
         return Math.min(getGaps().skipForward(getVisibleStartOffset()), getLatestOffset());
-    }
-
-    /** R16: returns the offset up to which a consumer with an epoch above this leader's agrees. All histories share the records before the first restore gap. */
-    default long getSharedEndOffset() {
-        return getGaps().gaps().stream()
-                .filter(OffsetGap::restore)
-                .findFirst()
-                .map(gap -> Math.max(getEarliestOffset(), getGaps().skipBackward(gap.startOffset())))
-                .orElseGet(this::getEarliestOffset);
     }
 
     /** Asks the controller for a new epoch with the same leader, at most once a second. Requires a gap. */

@@ -247,7 +247,7 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
             // Unless this leader is stale, no record has that epoch: the position is from another log, and waiting
             // cannot help.
             confirmLeadership(isCurrent -> callback.accept(
-                    isCurrent && isLogStartCommitted() ? new LogPosition(epoch, getSharedEndOffset()) : null));
+                    isCurrent && isLogStartCommitted() ? new LogPosition(epoch, getEarliestOffset()) : null));
         } else if (isEpochCommitted()) {
             lookUpDivergence(consumerEpoch, callback);
         } else {

@@ -245,14 +245,17 @@ final class LateRequestScenarioTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void commitOfKafkaGoSucceedsOnPooledConnectionThatWasIdleDuringItsPreviousCommit() {
-        KafkaTestClient idle = connectPooledClient("", 1);
-        idle.callApi(createCommit(1), 7);
-        connectPooledClient("", 1).callApi(createCommit(2), 7);
+        String groupOffset = Scenario.runSetUp(() -> {
+            KafkaTestClient idle = connectPooledClient("", 1);
+            idle.callApi(createCommit(1), 7);
+            connectPooledClient("", 1).callApi(createCommit(2), 7);
 
-        idle.sendRequest(createCommit(3), 7);
-        scenario.runForMs(500);
+            idle.sendRequest(createCommit(3), 7);
+            scenario.runForMs(500);
+            return producer.fetchStableGroupOffset();
+        });
 
-        assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=3");
+        assertThat(groupOffset).isEqualTo("offset=3");
     }
 
     private KafkaTestClient connectPooledClient(String clientId, int firstCorrelationId) {

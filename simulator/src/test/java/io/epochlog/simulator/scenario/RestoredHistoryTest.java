@@ -93,7 +93,7 @@ final class RestoredHistoryTest {
 
         assertThat(client.fetchOnce(position, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
         assertThat(client.fetchOnce(position, epoch).divergingEpoch().endOffset())
-                .isEqualTo(5);
+                .isZero();
         assertThat(List.of(endOffset + 1_000, Long.MAX_VALUE))
                 .extracting(
                         offset -> Errors.forCode(client.fetchOnce(offset, -1).errorCode()))
@@ -104,15 +104,53 @@ final class RestoredHistoryTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void restoreBeginsAboveGapsOfAbandonedHistory() {
+        long abandonedOffset = Scenario.runSetUp(() -> {
+            startCluster(Map.of(), false);
+            Backup backup = restorable.createBackup();
+            restoreBackup(backup);
+            restoreBackup(restorable.createBackup());
+            long offset = client.produceRecords(1).lastKey();
+            restoreBackup(backup);
+            return offset;
+        });
+
+        assertThat(Scenario.runSetUp(() -> client.produceRecords(1).firstKey())).isGreaterThan(abandonedOffset);
+    }
+
+    @Test
+    void higherEpochSkipsNoRecordOfNewerBackup() {
+        assertThat(findDivergenceAfterRestoreOfNewerBackup(true)).isBetween(0L, 5L);
+    }
+
+    /** The lookup assumes that an epoch without a lineage continues the last lower epoch of the leader's log. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lowerEpochSkipsNoRecordOfNewerBackup() {
+        assertThat(Scenario.runSetUp(() -> findDivergenceAfterRestoreOfNewerBackup(false)))
+                .isBetween(0L, 5L);
+    }
+
+    /** The backups have 5 and 10 records. Returns the divergence offset of a position from a restore of the older one. */
+    private long findDivergenceAfterRestoreOfNewerBackup(boolean hasHigherEpoch) {
         startCluster(Map.of(), false);
-        Backup backup = restorable.createBackup();
-        restoreBackup(backup);
-        restoreBackup(restorable.createBackup());
-        long abandonedOffset = client.produceRecords(1).lastKey();
-
-        restoreBackup(backup);
-
-        assertThat(client.produceRecords(1).firstKey()).isGreaterThan(abandonedOffset);
+        produceRecords(5);
+        Backup olderBackup = restorable.createBackup();
+        produceRecords(5);
+        Backup newerBackup = restorable.createBackup();
+        restoreBackup(olderBackup);
+        if (hasHigherEpoch) {
+            restorable.recoverControllers();
+            restorable.awaitHealth();
+        }
+        long position = client.produceRecords(1).lastKey() + 1;
+        int consumerEpoch = restorable.getState().epoch();
+        restoreBackup(newerBackup);
+        produceRecords(1);
+        assertThat(consumerEpoch > restorable.getState().epoch()).isEqualTo(hasHigherEpoch);
+        long divergenceOffset =
+                client.fetchOnce(position, consumerEpoch).divergingEpoch().endOffset();
+        assertThat(divergenceOffset).isNotNegative();
+        return divergenceOffset;
     }
 
     @Test

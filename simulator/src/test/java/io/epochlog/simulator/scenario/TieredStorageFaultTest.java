@@ -195,6 +195,11 @@ final class TieredStorageFaultTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void uploadedCommitIsKeptAfterFirstRecordWasDeleted() {
+        assertThat(Scenario.runSetUp(TieredStorageFaultTest::readCommitAfterDeletionAndForcedElection))
+                .containsExactly("charge");
+    }
+
+    private static List<String> readCommitAfterDeletionAndForcedElection() {
         Map<String, String> settings = new HashMap<>(UPLOADS);
         settings.put("undelete.retention.ms", "0");
         TransactionScenario producer =
@@ -231,7 +236,7 @@ final class TieredStorageFaultTest {
         scenario.waitUntil(
                 () -> scenario.getLog(C).getStableOffset() == scenario.getLog(C).getLogEndOffset());
 
-        assertThat(producer.readCommitted(1)).containsExactly("charge");
+        return producer.readCommitted(1);
     }
 
     private static void assertUploadedOutcomeIsKept(boolean committed, boolean beginsNextTransaction) {

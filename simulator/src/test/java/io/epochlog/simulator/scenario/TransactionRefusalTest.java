@@ -244,6 +244,11 @@ final class TransactionRefusalTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void failedDeletionAllowsTheCommit() {
+        assertThat(Scenario.runSetUp(TransactionRefusalTest::commitAfterFailedDeletion))
+                .isEqualTo(Errors.NONE);
+    }
+
+    private static Errors commitAfterFailedDeletion() {
         TransactionScenario producer = startProducer(2);
         ClusterScenario scenario = producer.scenario;
         producer.writeValue(0, "debit");
@@ -256,7 +261,7 @@ final class TransactionRefusalTest {
             throw new IllegalStateException("the deletion was executed, with result=" + result);
         }
 
-        assertThat(producer.requestEnd(true)).isEqualTo(Errors.NONE);
+        return producer.requestEnd(true);
     }
 
     @Test
