@@ -9,6 +9,15 @@ import java.util.Map;
 
 /** Frees connections on a full broker, and sends the {@link ClientLoadReport}. Confined to the thread of shard 0. */
 final class ClientLoadMonitor {
+    /** Exceeds the longest default reconnect backoff, librdkafka's 10 s. A later refusal begins a new series. */
+    private static final long MAX_REFUSAL_INTERVAL_MS = 15_000;
+
+    /** Each refusal in a series of this duration is reported for {@link #REFUSAL_HOLD_MS}. */
+    private static final long MIN_REFUSAL_SERIES_MS = 5_000;
+
+    /** Covers the consecutive reviews that the controller needs before it sheds leaderships. */
+    private static final long REFUSAL_HOLD_MS = 8_000;
+
     private final EventLoop loop;
     private final ControllerClient controller;
     private final ShardSet shards;
@@ -16,6 +25,9 @@ final class ClientLoadMonitor {
     private Map<PartitionId, Integer> memberCounts = Map.of();
     private boolean countPending;
     private boolean connectionsRefused;
+    private long firstRefusalMs;
+    private long lastRefusalMs = Long.MIN_VALUE / 2;
+    private long refusalHoldEndMs = Long.MIN_VALUE;
     private long waitSumMs;
     private int sampleCount;
 
@@ -46,9 +58,21 @@ final class ClientLoadMonitor {
         return evicted;
     }
 
+    private void recordRefusal() {
+        long nowMs = loop.getMonotonicMs();
+        if (nowMs - lastRefusalMs > MAX_REFUSAL_INTERVAL_MS) {
+            firstRefusalMs = nowMs;
+        }
+        if (nowMs - firstRefusalMs >= MIN_REFUSAL_SERIES_MS) {
+            refusalHoldEndMs = nowMs + REFUSAL_HOLD_MS;
+        }
+        lastRefusalMs = nowMs;
+        connectionsRefused = true;
+    }
+
     private void evictOnNextShard(Iterator<BrokerShard> remainingShards) {
         if (!remainingShards.hasNext()) {
-            connectionsRefused = true;
+            recordRefusal();
             return;
         }
         BrokerShard shard = remainingShards.next();
@@ -71,7 +95,7 @@ final class ClientLoadMonitor {
         }
         waitSumMs = 0;
         sampleCount = 0;
-        connectionsRefused = false;
+        connectionsRefused = loop.getMonotonicMs() < refusalHoldEndMs;
         if (!countPending) {
             countPending = true;
             shards.getShard(0).countGroupMembers(counts -> {

@@ -1,5 +1,7 @@
 package io.epochlog.kafka;
 
+import io.epochlog.kafka.client.ClientBehavior;
+import io.epochlog.kafka.client.MetadataRequestState;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.kafka.session.SessionRegistry;
 import io.epochlog.runtime.EventLoop;
@@ -8,6 +10,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Selects the connections of one shard that a full broker closes, one for each new connection: each disconnect makes a Java client
@@ -20,15 +23,18 @@ final class IdleSessions {
     /** A ranking visits every connection, so it serves all evictions of this interval. */
     private static final long RANKING_INTERVAL_MS = 500;
 
-    /**
-     * A copy of the sort key, which a network thread can change during the sort. A silent connection to a coordinator is that of
-     * a member whose group has moved, or of an idle transactional producer.
-     */
-    private record Candidate(Session session, boolean coordinatorClient, long idleStartMs) {}
+    /** In eviction order. An idle connection of a group member is one whose group has moved. */
+    private enum ClientKind {
+        GROUP_MEMBER,
+        OTHER,
+        TRANSACTIONAL
+    }
 
-    private static final Comparator<Candidate> EVICTION_ORDER = Comparator.comparing(
-                    Candidate::coordinatorClient, Comparator.reverseOrder())
-            .thenComparingLong(Candidate::idleStartMs);
+    /** A copy of the sort key, which a network thread can change during the sort. */
+    private record Candidate(Session session, ClientKind kind, long idleStartMs) {}
+
+    private static final Comparator<Candidate> EVICTION_ORDER =
+            Comparator.comparing(Candidate::kind).thenComparingLong(Candidate::idleStartMs);
 
     private final EventLoop loop;
     private final SessionRegistry sessions;
@@ -53,9 +59,9 @@ final class IdleSessions {
                 ranked = false;
                 candidates.clear();
             });
-            sessions.listSessions().stream()
-                    .map(session -> new Candidate(
-                            session, session.getMetadataRequestState().isCoordinatorClient(), session.getIdleStartMs()))
+            Stream.concat(sessions.listSessions().stream(), sessions.listSilentSessions().stream())
+                    .filter(session -> !session.getProfile().hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT))
+                    .map(session -> new Candidate(session, classifyClient(session), session.getIdleStartMs()))
                     .filter(candidate -> candidate.idleStartMs() <= maxIdleStartMs)
                     .sorted(EVICTION_ORDER)
                     .forEach(candidate -> candidates.add(candidate.session()));
@@ -69,5 +75,13 @@ final class IdleSessions {
             }
         }
         return false;
+    }
+
+    private static ClientKind classifyClient(Session session) {
+        MetadataRequestState state = session.getMetadataRequestState();
+        if (state.isTransactionalClient()) {
+            return ClientKind.TRANSACTIONAL;
+        }
+        return state.isCoordinatorClient() ? ClientKind.GROUP_MEMBER : ClientKind.OTHER;
     }
 }

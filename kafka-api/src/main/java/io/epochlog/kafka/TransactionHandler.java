@@ -37,7 +37,7 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
         return exchange -> {
             if (!(request.body() instanceof DescribeTransactionsRequestData
                     || request.body() instanceof ListTransactionsRequestData)) {
-                exchange.getSession().getMetadataRequestState().markCoordinatorClient();
+                exchange.getSession().getMetadataRequestState().markTransactionalClient();
             }
             stalls.recordRequest(exchange.getSession(), request.body());
             GroupHandler.clearDefaultEpochs(exchange.getSession(), request.body());

@@ -45,6 +45,29 @@ class IdleSessionsTest {
     }
 
     @Test
+    void keepsConnectionOfClientThatHangsAfterDisconnect() {
+        TestClient client = cluster.connectClient(1);
+        client.clientId = "kafka-python-producer-1";
+        client.callApi(new MetadataRequestData(), MetadataResponseData.class);
+        cluster.simulation.runForMs(6_000);
+
+        assertThat(evictSession()).isFalse();
+    }
+
+    @Test
+    void closesConnectionWithoutRequestAfterTheIdleTime() {
+        TestClient client = cluster.connectClient(1);
+        cluster.simulation.runForMs(4_000);
+        assertThat(evictSession()).isFalse();
+        cluster.simulation.runForMs(2_000);
+
+        assertThat(evictSession()).isTrue();
+        cluster.simulation.runForMs(10);
+        assertThat(client.closed).isTrue();
+        assertThat(evictSession()).isFalse();
+    }
+
+    @Test
     void keepsConnectionsThatAreInUse() {
         cluster.connectClient(1).sendRequest(new JoinGroupRequestData().setGroupId("billing"));
         connectAndRequestMetadata().setUnsentBytes(1);

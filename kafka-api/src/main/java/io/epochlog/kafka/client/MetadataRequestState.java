@@ -5,6 +5,7 @@ public final class MetadataRequestState {
 
     private int listedBrokerCount = Integer.MAX_VALUE;
     private boolean coordinatorClient;
+    private boolean transactionalClient;
 
     /** Returns whether a group member or a transactional producer has used the connection. */
     public boolean isCoordinatorClient() {
@@ -13,6 +14,15 @@ public final class MetadataRequestState {
 
     public void markCoordinatorClient() {
         coordinatorClient = true;
+    }
+
+    public boolean isTransactionalClient() {
+        return transactionalClient;
+    }
+
+    public void markTransactionalClient() {
+        coordinatorClient = true;
+        transactionalClient = true;
     }
 
     /** Returns the number of brokers in the last response, or {@link Integer#MAX_VALUE} before the first. */

@@ -305,7 +305,7 @@ final class ProduceOperation implements ResponseFrame {
             if (transactional) {
                 transactionalRequest = new TransactionalBatch.Request(
                         connectionId, exchange.getCorrelationId(), exchange.getSizeBytes());
-                exchange.getSession().getMetadataRequestState().markCoordinatorClient();
+                exchange.getSession().getMetadataRequestState().markTransactionalClient();
                 orderedRequest =
                         epochPerTransaction || !LateRequestAnswer.mayRefuseBatch(exchange.getVersion(), profile)
                                 ? null

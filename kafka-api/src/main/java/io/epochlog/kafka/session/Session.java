@@ -78,6 +78,7 @@ public final class Session extends ClientState {
     private int urgentResponseCount;
 
     private long responseMs = Long.MAX_VALUE;
+    private long acceptMs = Long.MAX_VALUE;
     private long queuedMs;
     private long lowPriorityStartMs = NOT_QUEUED;
 
@@ -121,6 +122,8 @@ public final class Session extends ClientState {
         diskReads = new DiskReadQueue(context.budget().diskReads());
         groupClient = new SessionGroupClient(this);
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
+        acceptMs = context.getLoop().getMonotonicMs();
+        registry.addSilentSession(this);
     }
 
     /** Continues from {@code previous}, which has ended on another shard. */
@@ -294,10 +297,10 @@ public final class Session extends ClientState {
         updateReadingPaused();
     }
 
-    /** Returns the time of the last response, or {@link Long#MAX_VALUE} while a request is in progress or may be unread. */
+    /** Returns the time of the last response or else of the accept, or {@link Long#MAX_VALUE} while a request is in progress or may be unread. */
     public long getIdleStartMs() {
         return isIdle() && admission == null && !readingPaused && !connection.hasPendingInput()
-                ? responseMs
+                ? (requestReceived ? responseMs : acceptMs)
                 : Long.MAX_VALUE;
     }
 

@@ -20,6 +20,10 @@ public final class SessionRegistry {
     private static final int MEMORY_RESERVE_DIVISOR = 4;
 
     private final LocalReplicas replicas;
+
+    /** Open connections that have sent no request. */
+    private final Set<Session> silentSessions = new LinkedHashSet<>();
+
     private final StarvationCheck starvationCheck;
     private final MemoryAccount appends;
     private final MemoryAccount requests;
@@ -101,6 +105,15 @@ public final class SessionRegistry {
         return List.copyOf(sessions);
     }
 
+    /** Returns the connections that {@link #listSessions} omits, because they have sent no request. */
+    public List<Session> listSilentSessions() {
+        return List.copyOf(silentSessions);
+    }
+
+    void addSilentSession(Session session) {
+        silentSessions.add(session);
+    }
+
     /** Closes up to {@code maxCount} of the oldest connections, and returns the number that remain. */
     public int closeSessions(int maxCount) {
         sessions.stream().limit(maxCount).toList().forEach(Session::closeConnection);
@@ -147,6 +160,7 @@ public final class SessionRegistry {
     }
 
     void addSession(Session session) {
+        silentSessions.remove(session);
         sessions.add(session);
     }
 
@@ -165,6 +179,7 @@ public final class SessionRegistry {
     }
 
     void removeSession(Session session) {
+        silentSessions.remove(session);
         usageSampler.addClosedSession(session);
         sessions.remove(session);
         producers.remove(session);

@@ -10,6 +10,8 @@ import io.epochlog.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +60,41 @@ final class ClientLoadTest {
 
         acceptAtLimit(scenario, 10);
         assertThat(countLedPartitions(scenario, A)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 10_000})
+    void oneRefusedClientWithLongBackoffStartsTheShedding(int backoffMs) {
+        ClusterScenario scenario = createScenario(1);
+        acceptAtLimit(scenario, 2);
+        scenario.runForMs(20_000);
+        assertThat(countLedPartitions(scenario, A)).isEqualTo(PARTITIONS_PER_BROKER);
+
+        for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs += backoffMs) {
+            acceptAtLimit(scenario, 1);
+            scenario.runForMs(backoffMs - 1_000);
+        }
+
+        assertThat(countLedPartitions(scenario, A)).isZero();
+    }
+
+    @Test
+    void fullBrokerClosesTransactionalConnectionsLast() {
+        ClusterScenario scenario = createScenario(1);
+        KafkaTestClient transactional = scenario.connectClient(A);
+        transactional.callApi(
+                new InitProducerIdRequestData().setTransactionalId("billing").setTransactionTimeoutMs(60_000),
+                InitProducerIdResponseData.class);
+        KafkaTestClient other = scenario.connectClient(A);
+        other.produceBatch(0, KafkaTestClient.createBatch(1_000, 0, 1));
+        scenario.runForMs(6_000);
+
+        acceptAtLimit(scenario, 1);
+        assertThat(other.isClosed()).isTrue();
+        assertThat(transactional.isClosed()).isFalse();
+
+        acceptAtLimit(scenario, 1);
+        assertThat(transactional.isClosed()).isTrue();
     }
 
     @Test
