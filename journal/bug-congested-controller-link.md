@@ -60,3 +60,14 @@ Using the full 8 s whenever a quarter of the brokers are silent on a congested l
 **Cost.** On a congested link, a frozen broker that follows no partition, or only in ISRs of two, fails up to 8 s later. Above 256 brokers, a pause of 0.8 s can fail a broker, where it took 0.9 s.
 
 **Tests.** `CongestedLinkTest`, `LargeClusterTrafficTest`, and the mutation `CONGESTED_LINK_FAILS_BROKERS`. The limits of pushes, probes and pings have no test of their own.
+
+## Regression: a few late brokers counted as congestion
+
+**Found by** an independent tester, a model. Two late brokers of five delayed the failover of an unrelated frozen leader to 7.3 s, and stopped every return of leadership without a time limit.
+The cause was the threshold: a twentieth of the brokers, and at least two, enabled the effects on the whole cluster.
+
+Those effects now need a majority of the brokers that are heard. Below it, only the late brokers get the longer timeout. The balancers pause for at most 20 s.
+In one run of each of the tester's scripts, writes resumed after 1.1 s, and the leaderships returned after 11 s. `CongestedLinkTest` has a test for each of the three rules.
+
+**Cost.** After 20 s of congestion, a return of leadership can again stop its partition for seconds. Until most brokers are late, one without a late heartbeat fails after the usual timeout.
+The throttled benchmark above was not repeated with this threshold.

@@ -189,7 +189,7 @@ final class ActiveController {
         balanceTrigger = queue.createTrigger(batch -> {
             shedder.runRound(batch);
             // A move makes its partition unavailable for several round trips to this controller.
-            if (!detector.isLinkCongested()) {
+            if (!detector.isBalancePaused()) {
                 balancer.runRound(batch);
                 loadBalancer.runRound(batch, runtime.loop().getWallClockMs());
             }

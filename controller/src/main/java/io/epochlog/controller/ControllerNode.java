@@ -181,7 +181,7 @@ public final class ControllerNode {
                         .count());
         metrics.registerGauge(
                 "controller_heartbeat_delay_milliseconds",
-                "The recent delay that the heartbeats of many brokers have had; 0 unless the link is congested.",
+                "The recent delay that the heartbeats of many brokers have had, or 0.",
                 () -> activeController == null
                         ? 0
                         : activeController.getDetector().getCongestionDelayMs());

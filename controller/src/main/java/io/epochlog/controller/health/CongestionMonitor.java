@@ -27,6 +27,7 @@ final class CongestionMonitor {
     private final long windowMs;
     private final Map<Integer, RecentPeak> delaysByBroker = new HashMap<>();
     private long sharedDelayMs;
+    private boolean linkCongested;
 
     CongestionMonitor(long sessionTimeoutMs) {
         minDelayMs = sessionTimeoutMs / 4;
@@ -50,23 +51,35 @@ final class CongestionMonitor {
         }
     }
 
-    void runTick(int liveCount, long nowMs) {
+    /** {@code suspectCount} of the {@code liveCount} brokers are silent or failing, and so show no link to be free. */
+    void runTick(int liveCount, int suspectCount, long nowMs) {
         delaysByBroker.values().removeIf(delays -> delays.getPeak(nowMs) == 0);
-        long previousDelayMs = sharedDelayMs;
+        boolean wasCongested = linkCongested;
         sharedDelayMs = delaysByBroker.values().stream()
                 .map(delays -> delays.getPeak(nowMs))
                 .sorted(Comparator.reverseOrder())
                 .skip(Math.max(MIN_DELAYED_COUNT, liveCount / BROKERS_PER_DELAYED) - 1L)
                 .findFirst()
                 .orElse(0L);
-        if (previousDelayMs == 0 && sharedDelayMs > 0) {
+        linkCongested = sharedDelayMs > 0 && 2 * delaysByBroker.size() > liveCount - suspectCount;
+        if (!wasCongested && linkCongested) {
             LOG.warn(
                     "The heartbeats of brokerCount={} arrive late, by delayMs={}; this controller's link may be congested",
                     delaysByBroker.size(),
                     sharedDelayMs);
-        } else if (previousDelayMs > 0 && sharedDelayMs == 0) {
-            LOG.info("Heartbeats arrive in time again");
+        } else if (wasCongested && !linkCongested) {
+            LOG.info("Most heartbeats arrive in time again");
         }
+    }
+
+    /** Returns whether a majority of the brokers is late. A minority indicates a fault of their own machines or links. */
+    boolean isLinkCongested() {
+        return linkCongested;
+    }
+
+    /** Returns whether the shared delay can explain the silence of {@code brokerId}. */
+    boolean isAffected(int brokerId) {
+        return linkCongested || delaysByBroker.containsKey(brokerId);
     }
 
     /** Returns the recent delay that a twentieth of the brokers have had, and at least two; 0 if that is negligible. */

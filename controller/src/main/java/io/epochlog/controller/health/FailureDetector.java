@@ -37,6 +37,7 @@ public final class FailureDetector {
     private static final int CONGESTION_DELAY_FACTOR = 4;
 
     private static final int MAX_CONGESTION_TIMEOUTS = 8;
+    private static final long MAX_BALANCE_PAUSE_MS = 20_000;
     private static final long FAILURE_HISTORY_MS = 60_000;
     private static final int MAX_REVIVAL_DOUBLINGS = 4;
 
@@ -53,6 +54,7 @@ public final class FailureDetector {
     private long observedMs;
 
     private long graceEndMs;
+    private long lastUncongestedMs;
     private boolean closed;
 
     /** {@code onChange} runs when {@link #findChange} has a result for some broker. */
@@ -82,7 +84,12 @@ public final class FailureDetector {
     }
 
     public boolean isLinkCongested() {
-        return getCongestionDelayMs() > 0;
+        return congestion.isLinkCongested();
+    }
+
+    /** Returns whether the link has been congested for less than {@link #MAX_BALANCE_PAUSE_MS}. */
+    public boolean isBalancePaused() {
+        return isLinkCongested() && observedMs - lastUncongestedMs < MAX_BALANCE_PAUSE_MS;
     }
 
     public void close() {
@@ -108,7 +115,8 @@ public final class FailureDetector {
                 suspectCount += isFailing(health) ? 1 : 0;
             }
             // Each probe opens a connection, and on a congested link most brokers would get one.
-            long probeIntervalMs = settings.sessionTimeoutMs() / 4 + getCongestionGraceMs();
+            long probeIntervalMs =
+                    settings.sessionTimeoutMs() / 4 + (isAffectedByDelay(broker) ? getCongestionGraceMs() : 0);
             // A recovered registration has no process ID, so a running process would pass as its successor.
             if (!health.probing
                     && !Generations.isRecoveredIncarnation(health.incarnation)
@@ -116,7 +124,10 @@ public final class FailureDetector {
                 probeBroker(broker, health, settings.tickIntervalMs());
             }
         }
-        congestion.runTick(liveCount, observedMs);
+        congestion.runTick(liveCount, suspectCount, observedMs);
+        if (!isLinkCongested()) {
+            lastUncongestedMs = observedMs;
+        }
         if (suspectCount >= 2 && suspectCount * 4 > liveCount) {
             extendGrace();
         }
@@ -253,7 +264,9 @@ public final class FailureDetector {
             return "its process has ended";
         } else if (observedMs - health.lastHeardMs
                 > settings.sessionTimeoutMs()
-                        + Math.max(graceMs, isMissedByLeader(health) ? 0 : getCongestionGraceMs())) {
+                        + Math.max(
+                                graceMs,
+                                isMissedByLeader(health) || !isAffectedByDelay(broker) ? 0 : getCongestionGraceMs())) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
         } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs && !mayAnswerAsLeader(broker)) {
             return "it has been unable to append for " + health.walStallMs + " ms";
@@ -331,6 +344,10 @@ public final class FailureDetector {
         return Math.min(
                 CONGESTION_DELAY_FACTOR * getCongestionDelayMs(),
                 MAX_CONGESTION_TIMEOUTS * settings.sessionTimeoutMs());
+    }
+
+    private boolean isAffectedByDelay(BrokerState broker) {
+        return congestion.isAffected(broker.identity().brokerId());
     }
 
     private static boolean isMissedByLeader(Health health) {

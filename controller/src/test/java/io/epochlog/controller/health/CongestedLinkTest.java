@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.TestBroker;
 import io.epochlog.controller.TestCluster;
+import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.PartitionProposal;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class CongestedLinkTest {
     private static final String FAILURES = "controller_broker_failures_total";
 
-    private final TestCluster cluster = new TestCluster(6);
+    private final TestCluster cluster = new TestCluster(1, 6, ControllerSettings.DEFAULTS);
     private final SimulatedNetwork network = cluster.simulation.getNetwork();
 
     @Test
@@ -53,6 +54,36 @@ class CongestedLinkTest {
 
         // The controller measures a delay in ticks of 50 ms, at both of its ends.
         assertThat(cluster.waitUntil(() -> !cluster.isLive(3))).isLessThan(600 + 1_000 + 4 * 700 + 100);
+    }
+
+    @Test
+    void lateMinorityDoesNotDelayTheFailureOfAnotherBroker() {
+        delayLinks(600, List.of(5, 6));
+        cluster.getBroker(3).node.pause();
+
+        assertThat(cluster.waitUntil(() -> !cluster.isLive(3))).isLessThan(1_100);
+    }
+
+    @Test
+    void lateMinorityDoesNotPauseTheReturnOfLeadership() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        delayLinks(600, List.of(5, 6));
+        interruptLeader(partitionId);
+        cluster.runForMs(12_000);
+
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(1);
+    }
+
+    @Test
+    void congestionPausesTheReturnOfLeadershipForAtMostTwentySeconds() {
+        PartitionId partitionId = cluster.createPartition(1, 2, 3);
+        delayLinks(600, List.of(2, 3, 4, 5, 6));
+        interruptLeader(partitionId);
+        cluster.runForMs(12_000);
+        assertThat(cluster.getLeaderId(partitionId)).isNotEqualTo(1);
+
+        cluster.runForMs(12_000);
+        assertThat(cluster.getLeaderId(partitionId)).isEqualTo(1);
     }
 
     @Test
@@ -119,11 +150,22 @@ class CongestedLinkTest {
                         .toList());
     }
 
-    /** Sets the delay of each direction in steps, as a queue fills. */
+    /** Pauses broker 1 until another broker leads {@code partitionId}. */
+    private void interruptLeader(PartitionId partitionId) {
+        cluster.getBroker(1).node.pause();
+        cluster.waitUntil(() -> cluster.getLeaderId(partitionId) > 1);
+        cluster.getBroker(1).node.resume();
+    }
+
     private void delayLinks(long delayMs) {
+        delayLinks(delayMs, List.copyOf(cluster.brokers.keySet()));
+    }
+
+    /** Sets the delay of each direction in steps, as a queue fills. */
+    private void delayLinks(long delayMs, List<Integer> brokerIds) {
         for (int step = 1; step <= 4; step++) {
             for (int controllerId : TestCluster.CONTROLLER_IDS) {
-                for (int brokerId : cluster.brokers.keySet()) {
+                for (int brokerId : brokerIds) {
                     network.setLinkDelayNanos(brokerId, controllerId, delayMs * 1_000_000 * step / 4);
                     network.setLinkDelayNanos(controllerId, brokerId, delayMs * 1_000_000 * step / 4);
                 }
