@@ -109,3 +109,6 @@ The changed tests of sockets and metrics were run, and the numbers below were me
 - `MonitoringServerTest.allocatesASmallMultipleOfItsOutput` also passes without the JIT compiler.
 - Four expected failures lack `runSetUp`, so a failed assertion of their set-up would pass for the bug: `restoreBeginsAboveGapsOfAbandonedHistory`, `uploadedCommitIsKeptAfterFirstRecordWasDeleted`, `failedDeletionAllowsTheCommit` and `commitOfKafkaGoSucceedsOnPooledConnection…`. They have it now.
 - `GroupListingTest.largeListingIsSerializedOffTheStateThread` only detects a worker named `listing`, and would not notice another fix.
+
+**Afterwards,** and without a further review: `InputBudgetTest` went with its feature, and the two deleted tests are back. `OfflinePartitionOperator` acts only if every ISR member has lost its log, `UtilizationTargetTest`
+has 100 samples in its earlier rows, `TopicMetadataCacheTest` spans five blocks, and the four expected failures use `runSetUp`. No replication test sets network congestion yet.

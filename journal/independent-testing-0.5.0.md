@@ -53,3 +53,19 @@ One run each of a rollback campaign, of procedures with full disks, and of earli
 
 All but the SyncGroup depend on how one library behaves, and five on Go clients, which CI does not run. The findings' other leads and inconclusive runs were not followed up.
 `librdkafka-stops-querying-offsets` was written with the fix, and not by a tester.
+
+## Testers of the overload work and of the second fixes
+
+| Find (`limits`, `overload-fixes`, `client-and-restore-fixes`) | Result |
+|---|---|
+| Slow producers held input reservations, and stalled healthy clients for 13 s; a regression | That change was undone |
+| Eviction hung kafka-python's transactional producers; a regression | Fixed |
+| Two late brokers delayed another's failover to 7 s, and stopped all returns of leaderships; [two regressions](bug-congested-controller-link.md) | RESULT |
+| [A full broker still locked clients out](bug-full-broker-refuses-clients.md) | Fixed, except for new groups and transactional IDs that it coordinates |
+| [A consumer skipped records after restores of two backups](bug-restore-moves-offsets-back.md); one variant was a regression | That variant is fixed, and the others are open |
+| [A short forwarding timeout stopped librdkafka consumers](bug-librdkafka-waits-at-former-coordinator.md); a regression | That change was undone |
+| [Listing 980,000 groups fails brokers](bounded-work.md) | Open, after two attempts |
+| [One broker's failure removes admitted members](bug-members-removed-after-failure.md) | Open |
+
+The fixes in this table have had no tester. `limits/findings.md` lists the limits that held with a broker killed, and those that were not run at their stated value.
+Undiagnosed: a KafkaJS consumer stalled for 153 s in a run with 4,300 evictions on saturated cores, and five librdkafka producers did not end after a run with pauses and deletions.

@@ -77,3 +77,12 @@ the rack stalled 8.4 and 7.9 s before, and 9.0 and 7.7 s after.
 | End the polls of a moved partition's neighbors | Not built: such polls were the slowest only with nine brokers |
 
 Not tried: committing the ISR changes that requests wait for before the epoch starts, a cheaper replay of partition records in the controller, and not encoding all lookups again for each attempt to reach a dead leader.
+
+## Three alternating runs
+
+`run-target rack` on 32 cores; all six runs verified. **The changes did not shorten the stall.**
+
+| Build | Longest stall, s | The host's wait for CPU time in that run, s |
+|---|---|---|
+| 28a120c7 | 14.2, 11.7, 10.9 | 90, 5, 21 |
+| 20a4031a | 11.3, 12.1, 40.6 | 21, 11, 768 |
