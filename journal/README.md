@@ -26,6 +26,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Controller: state, registration and elections](controller-elections.md)
 - [Controller quorum on MicroRaft](controller-quorum.md)
 - [Recovering the controllers from the brokers](controller-recovery.md)
+- [What a group of 10,000 costs its coordinator](coordinator-cost.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-0.5.0-fixes.md)
 - [What the fixes cost together](cost-of-fixes.md)
 - [The data path between client sockets and leaders](data-path.md)
@@ -48,7 +49,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Five controllers, and growing from three](five-controllers.md)
 - [Open files, repeated elections and long polls in the fleet](fleet-failures.md)
 - [Where a rack's failure spends its CPU time](fleet-profile.md)
-- [The slowest clients of a rack's failure](rack-failover-trace.md)
+- [Runs of 0.5.0 on many machines](fleet-runs-0.5.0.md)
 - [What broke at 90 and 1,000 brokers](fleet-scale.md)
 - [Reads from followers: one lease per request](follower-reads.md)
 - [Forced elections: offset gaps and restoring records](forced-election.md)
@@ -97,6 +98,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Independent check of the promises](promise-check.md)
 - [Proofs and rollbacks](proofs-and-rollbacks.md)
 - [Protocol versions between nodes](protocol-versions.md)
+- [The slowest clients of a rack's failure](rack-failover-trace.md)
 - [Range repair](range-repair.md)
 - [Record hashes of deleted batches (not built)](record-hashes-of-deleted-batches.md)
 - [Replication, WAL and flush on one core](replication-path.md)
@@ -208,6 +210,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Two repairs of compacted logs never ended](bug-endless-repairs-of-compacted-logs.md)
 - [Equal records under a reused sequence were acknowledged and dropped (L10)](bug-equal-records-under-reused-sequence.md)
 - [A renumbered retry with a timestamp over an hour ahead was stored twice](bug-estimated-timestamp-bound-too-low.md)
+- [Eviction hung kafka-python, and a full broker still refused clients](bug-eviction-hangs-and-omits-clients.md)
 - [An exited consumer delayed all reads of the bucket on its shard](bug-exited-consumer-delays-bucket-reads.md)
 - [Compressed batches and abandoned lookups cost a broker its leaderships](bug-expensive-requests.md)
 - [A damaged batch that had already expired blocked consumers](bug-expired-damaged-batch.md)
@@ -224,6 +227,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A forced leader that loses its copy of deleted records serves nothing (open)](bug-forced-leader-without-only-copy.md)
 - [One user could write under another's producer ID (D5)](bug-foreign-producer-id.md)
 - [TLS records sent one byte at a time ended a broker](bug-fragmented-tls-record.md)
+- [franz-go stays at a frozen or isolated coordinator (open)](bug-franz-go-stays-at-frozen-coordinator.md)
 - [A broker at its connection limit refused every new client](bug-full-broker-refuses-clients.md)
 - [A damaged replica on a full disk never freed space](bug-full-damaged-replica.md)
 - [aiokafka did not retry the error for a full disk (N8)](bug-full-disk-error-not-retried.md)
@@ -252,6 +256,9 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Java's commit without `flush()` failed with `INVALID_TXN_STATE` (R16)](bug-java-commit-overtakes-first-batch.md)
 - [Java consumers stalled on a partition that had been leaderless](bug-java-consumer-stalls-without-leader.md)
 - [A jump of all clocks expired records](bug-jump-of-all-clocks.md)
+- [kafka-go's pooled commits are refused as late (reduced, still open)](bug-kafka-go-commits-refused.md)
+- [kafka-go panicked on a compacted topic](bug-kafka-go-panics-on-empty-batches.md)
+- [A kafka-go group read nothing after an undeletion](bug-kafka-go-stalls-after-undeletion.md)
 - [A kafka-python consumer that started in an outage never read](bug-kafka-python-version-probe.md)
 - [KafkaJS could not commit after its coordinator had moved](bug-kafkajs-end-after-coordinator-move.md)
 - [Numbered topics were refused, and equal keys stalled a broker](bug-key-collisions.md)
@@ -266,11 +273,14 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A late commit counted as new if it completed its connection's handshake](bug-late-first-request.md)
 - [A timed-out InitProducerId aborted a later transaction](bug-late-init-producer-id.md)
 - [A timed-out join gave a partition two owners](bug-late-join.md)
+- [A late SyncGroup assigned a later generation with the same number](bug-late-sync.md)
 - [A leader that could not commit was not replaced](bug-leader-that-cannot-commit.md)
 - [A leave that is lost in a failover stalls partitions (open)](bug-leave-lost-in-failover.md)
 - [A librdkafka admin client crashes or keeps failing after a coordinator move](bug-librdkafka-admin-after-coordinator-move.md)
 - [An idempotent librdkafka producer stops with a fatal error while disks are full (open)](bug-librdkafka-cannot-reconstruct-batch.md)
+- [librdkafka ignored its committed offset, or stopped asking for offsets](bug-librdkafka-ignores-offset-after-assignment-change.md)
 - [A librdkafka consumer never read its partitions after a coordinator move](bug-librdkafka-offset-fetch-not-retried.md)
+- [librdkafka waits at a former coordinator that reaches no other broker](bug-librdkafka-waits-at-former-coordinator.md)
 - [A listing of under 2 s missed groups during rapid leader changes](bug-listing-misses-unloaded-partition.md)
 - [`log dump` refused a read-only mount, or a copy without `.lock`](bug-log-dump-needs-writable-lock.md)
 - [A follower deleted records that it had to quarantine](bug-log-start-before-quarantine.md)
@@ -280,6 +290,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A partition that a recovery lost blocked its transactional ID](bug-lost-partition-blocks-transactional-id.md)
 - [Trailing bytes in one manifest copy discarded the store](bug-manifest-with-trailing-bytes.md)
 - [A member skipped a recreated topic's first records, and committed its epoch](bug-member-commits-new-epoch-after-skip.md)
+- [One broker's failure removes members that were admitted](bug-members-removed-after-failure.md)
 - [At its memory limits a broker closed live producers (T19)](bug-memory-limit-closes-producers.md)
 - [librdkafka consumers stalled for 30 s after rapid leader changes](bug-metadata-refresh-per-partition.md)
 - [An admin client did not find a group during its migration](bug-migrating-group-not-found.md)
@@ -377,6 +388,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Open transactions made each new leader fail in turn](bug-review-fails-each-new-leader.md)
 - [A rollback after a failed finalization left no active controller](bug-rollback-after-failed-finalization.md)
 - [sarama's commits were refused for leader epoch 0](bug-sarama-commits-refused-for-epoch-zero.md)
+- [sarama stored a stale epoch, and a reset kept it](bug-sarama-commits-stale-epoch.md)
 - [A saturated link shrank ISRs](bug-saturated-link-shrinks-isr.md)
 - [A second restore repeated epochs and producer IDs](bug-second-restore-repeats-epochs.md)
 - [`add-broker` left a secure local cluster unable to start](bug-secure-add-broker.md)

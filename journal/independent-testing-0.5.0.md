@@ -60,7 +60,7 @@ All but the SyncGroup depend on how one library behaves, and five on Go clients,
 |---|---|
 | Slow producers held input reservations, and stalled healthy clients for 13 s; a regression | That change was undone |
 | Eviction hung kafka-python's transactional producers; a regression | Fixed |
-| Two late brokers delayed another's failover to 7 s, and stopped all returns of leaderships; [two regressions](bug-congested-controller-link.md) | RESULT |
+| Two late brokers delayed another's failover to 7 s, and stopped all returns of leaderships; [two regressions](bug-congested-controller-link.md) | Fixed, unless most brokers are late |
 | [A full broker still locked clients out](bug-full-broker-refuses-clients.md) | Fixed, except for new groups and transactional IDs that it coordinates |
 | [A consumer skipped records after restores of two backups](bug-restore-moves-offsets-back.md); one variant was a regression | That variant is fixed, and the others are open |
 | [A short forwarding timeout stopped librdkafka consumers](bug-librdkafka-waits-at-former-coordinator.md); a regression | That change was undone |
