@@ -62,7 +62,7 @@ OffsetCommit allocates one more object, for the condition on its topics. That wa
 | Deleting consumed topics | Confirmed at 9.8 s, and [fixed](bug-topic-deletions-block-coordinators.md) unless requests force the reviews |
 | The recheck after 60 s; the review of pending offsets; markers after simultaneous timeouts | Fixed: all pass through windows |
 | OffsetFetch and DeleteGroups read all hidden offsets | Found here by reading, and fixed: they look up each distinct topic |
-| ListGroups with 980,000 groups, found by a later tester | Open; see below |
+| ListGroups with 980,000 groups, found by a later tester | [Fixed](bug-group-listing-fails-brokers.md), after the attempts below |
 | `cluster health` with 19,000 topics | Open. The command sends one request for each topic; no broker task is long |
 | The stall of 6.6 s with four shards and TLS | Not repeated |
 | Retries scan the cache | Open, by reading. One scan is bounded by the cache, and requests have a time budget |
@@ -81,4 +81,4 @@ With 980,000 groups, a Java client makes three brokers each gather and serialize
 | Also one serialization cache for each group, and shared strings | 2.3 to 3.1 s | 9 | `group list` |
 
 A single listing failed no broker; three at once did. The cause of the remaining stalls was not measured. Garbage collection of the gathered objects is the guess, so the next attempt
-should pass encoded bytes from the group thread to the socket, or not gather a large listing. `GroupListingTest.largeListingIsSerializedOffTheStateThread` is expected to fail.
+should pass encoded bytes from the group thread to the socket, or not gather a large listing.

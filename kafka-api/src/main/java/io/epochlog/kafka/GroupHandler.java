@@ -1,6 +1,7 @@
 package io.epochlog.kafka;
 
 import io.epochlog.groups.api.GroupService;
+import io.epochlog.groups.api.LargeListing;
 import io.epochlog.kafka.audit.AuditedDecoder;
 import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
@@ -15,6 +16,7 @@ import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.RequestDecoder;
 import io.epochlog.kafka.session.Session;
 import io.epochlog.metadata.Topic;
+import io.epochlog.runtime.StepQueue;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
@@ -49,10 +51,12 @@ final class GroupHandler implements RequestDecoder {
 
     private final GroupService groups;
     private final BrokerContext broker;
+    private final StepQueue listingSteps;
 
     GroupHandler(GroupService groups, BrokerContext broker) {
         this.broker = broker;
         this.groups = groups;
+        listingSteps = new StepQueue(broker.getLoop(), StepQueue.NO_WINDOW);
     }
 
     @Override
@@ -208,6 +212,8 @@ final class GroupHandler implements RequestDecoder {
                 ensureRetry(exchange, fetch, offsets);
             }
             new CommittedEpochCheck(broker).sendCheckedResponse(exchange, fetch, offsets);
+        } else if (response instanceof LargeListing listing) {
+            new ListingEncoder(exchange, listing, listingSteps).scheduleStep();
         } else if (response instanceof ListGroupsResponseData listing) {
             sendListing(exchange, listing);
         } else {

@@ -3,6 +3,7 @@ package io.epochlog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -90,6 +91,24 @@ class GroupHandlerTest {
                 .isEqualTo(error.code());
         cluster.simulation.runForMs(100);
         assertThat(client.closed).isEqualTo(expectedClosed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5000", "1, 5000", "2, 5000", "3, 5000", "4, 5000", "5, 5000", "5, 0"})
+    void serializesLargeListingInEachVersion(int version, int groupCount) {
+        List<String> groupIds = IntStream.range(0, groupCount)
+                .mapToObj(index -> "größe-der-gruppe-" + index)
+                .toList();
+        FakeLargeListing listing = new FakeLargeListing(groupIds);
+        TestClient client = connectClient("apache-kafka-java");
+        client.sendRequest(new ListGroupsRequestData(), version);
+
+        completeGroupRequest(listing);
+
+        assertThat(client.receiveResponse(ListGroupsResponseData.class).groups())
+                .extracting(ListGroupsResponseData.ListedGroup::groupId)
+                .isEqualTo(groupIds);
+        assertThat(listing.released).isTrue();
     }
 
     /** sarama ignores the error code of a listing, and {@code rd_kafka_list_groups} overwrites it with that of a later response. */

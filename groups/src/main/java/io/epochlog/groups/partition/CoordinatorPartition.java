@@ -16,7 +16,6 @@ import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Timer;
 import io.epochlog.runtime.order.RequestOrder;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,15 +23,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.group.Group;
-import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
-import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +50,7 @@ public final class CoordinatorPartition implements GroupHost {
     private final ReleasedOffsets releasedOffsets;
     private final SuccessorOffsets successorOffsets;
     private final RestorableOffsets restorableOffsets;
+    private final GroupSummaries summaries;
     private final CoordinatorOrder order;
     private final BlockedRequests blockedRequests = new BlockedRequests();
     private final List<Runnable> replies = new ArrayList<>();
@@ -95,6 +90,7 @@ public final class CoordinatorPartition implements GroupHost {
         this.offsetMemory = new OffsetMemory(thread, partitionId.index(), liveRecords, offsets, tables);
         this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, tables, logSizeBytes);
         this.activeGroups = new ActiveGroups(thread, this);
+        this.summaries = new GroupSummaries(this, activeGroups);
         this.releasedOffsets = new ReleasedOffsets(this, tables.releasedOffsets());
         this.successorOffsets = new SuccessorOffsets(this, activeGroups, tables);
         this.restorableOffsets = new RestorableOffsets(this, tables);
@@ -191,15 +187,9 @@ public final class CoordinatorPartition implements GroupHost {
         });
     }
 
-    public List<ListedGroup> listGroups() {
-        Set<String> groupIds = new LinkedHashSet<>(activeGroups.getGroupIds());
-        groupIds.addAll(liveRecords.getGroupIds());
-        groupIds.addAll(offsets.getGroupIds());
-        if (offsetMemory.refusesNewGroups()) {
-            // Only DeleteGroups releases the markers of an expired group, so an operator needs its ID.
-            groupIds.addAll(successorOffsets.getGroupIds());
-        }
-        return groupIds.stream().map(this::summarizeGroup).toList();
+    /** Runs {@code callback} in a later task, where it can complete a reply. */
+    public void listGroups(Consumer<EncodedGroups> callback) {
+        summaries.listGroups(callback);
     }
 
     public CoordinatorOrder getOrder() {
@@ -315,21 +305,6 @@ public final class CoordinatorPartition implements GroupHost {
 
     void reportUnexpectedError(RuntimeException exception) {
         thread.recordUnexpectedError(exception);
-    }
-
-    private ListedGroup summarizeGroup(String groupId) {
-        Group group = activeGroups.findGroup(groupId);
-        if (group != null) {
-            return group.asListedGroup(GroupMachine.LATEST_STATE);
-        }
-        ListedGroup summary = new ListedGroup().setGroupId(groupId).setGroupState(ClassicGroupState.EMPTY.toString());
-        if (liveRecords.isConsumerGroup(groupId)) {
-            return summary.setGroupType(Group.GroupType.CONSUMER.toString())
-                    .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
-        }
-        GroupMetadataValue stored = liveRecords.findClassicGroup(groupId);
-        return summary.setGroupType(Group.GroupType.CLASSIC.toString())
-                .setProtocolType(stored == null ? "" : stored.protocolType());
     }
 
     private void scheduleExpiry() {

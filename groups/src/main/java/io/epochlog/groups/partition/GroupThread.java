@@ -66,6 +66,7 @@ public final class GroupThread implements GroupContext {
     private final RegexMatcher regexMatcher;
     private final SessionClock sessionClock;
     private final StepQueue reviewSteps;
+    private final StepQueue listingSteps;
     private final TopicReviews topicReviews;
     private final StampTable stamps;
     private long nextRefusalLogMs;
@@ -100,6 +101,7 @@ public final class GroupThread implements GroupContext {
         this.sessionClock = new SessionClock(loop);
         this.topicReviews = new TopicReviews(loop, runtime.metrics(), coordinatorPartitions);
         this.reviewSteps = new StepQueue(loop, REVIEW_WINDOW_SIZE);
+        this.listingSteps = new StepQueue(loop, StepQueue.NO_WINDOW);
         loop.execute(this::loadKafkaClasses);
         startMonitor(
                 runtime.metrics(), PositionMonitor.Check.EXPIRED, retentionChannel, RetentionRequest.Bound.LOG_START);
@@ -213,6 +215,10 @@ public final class GroupThread implements GroupContext {
     /** Returns the queue for requests about the transactions that have pending offsets. */
     StepQueue getReviewSteps() {
         return reviewSteps;
+    }
+
+    StepQueue getListingSteps() {
+        return listingSteps;
     }
 
     TopicReviews getTopicReviews() {

@@ -377,14 +377,19 @@ public final class Exchange implements Runnable, Prefetchable {
         return responseEditor != null;
     }
 
+    /** For a response that is encoded in parts, and then passed to {@link #completeWith}. Call it with each part. */
+    public void editResponse(ApiMessage message) {
+        if (responseEditor != null) {
+            responseEditor.accept(message);
+        }
+    }
+
     public void sendResponse(ApiMessage message) {
         sendResponse(message, getVersion());
     }
 
     public void sendResponse(ApiMessage message, short responseVersion) {
-        if (responseEditor != null) {
-            responseEditor.accept(message);
-        }
+        editResponse(message);
         ResponseFrame frame = null;
         try {
             frame = new MessageFrame(correlationId, message, responseVersion);

@@ -2,6 +2,7 @@ package io.epochlog.kafka.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.kafka.FakeLargeListing;
 import io.epochlog.kafka.Requests;
 import io.epochlog.kafka.SampleRequests;
 import io.epochlog.kafka.TestClient;
@@ -21,6 +22,7 @@ import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -329,6 +331,14 @@ class AuthorizationTest {
         assertThat(alice.receiveResponse(ApiMessage.class).toString())
                 .contains("own")
                 .doesNotContain("secret");
+
+        alice.sendRequest(new ListGroupsRequestData());
+        answerGroupRequests(new FakeLargeListing(Stream.of("own", "secret")
+                .flatMap(id -> Collections.nCopies(100, id).stream())
+                .toList()));
+        assertThat(alice.receiveResponse(ListGroupsResponseData.class).groups())
+                .hasSize(100)
+                .allMatch(group -> group.groupId().equals("own"));
 
         alice.sendRequest(
                 new OffsetFetchRequestData()

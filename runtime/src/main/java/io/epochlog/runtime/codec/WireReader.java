@@ -90,6 +90,12 @@ public final class WireReader {
         return position;
     }
 
+    /** Returns a view of the source buffer. */
+    public ByteBuffer readRemainingBytes() {
+        int length = buffer.remaining();
+        return buffer.slice(skipBytes(length), length);
+    }
+
     public String readString() {
         return StandardCharsets.UTF_8.decode(readBytes()).toString();
     }

@@ -5,11 +5,14 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.epochlog.metadata.control.ControllerRequest;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -65,20 +68,50 @@ final class GroupListingTest {
         assertThat(listGroupsConcurrently(softwareName, A, B, C)).containsExactlyInAnyOrder("[billing]", "[]", "[]");
     }
 
-    /** At the limit on groups, the state thread takes seconds for it. A worker named "listing" would delay it here. */
+    /**
+     * A simulated task takes no time, so its allocation stands for its work. A task that decodes or serializes all these groups
+     * allocates over 1,000 bytes for each.
+     */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void largeListingIsSerializedOffTheStateThread() {
-        assertThat(Scenario.runSetUp(this::measureLargeListingMs)).isGreaterThanOrEqualTo(2_000);
+    void noTaskDecodesOrSerializesAllGroupsOfLargeListing() {
+        int groupCount = 40_001;
+        createGroups(groupCount, "group-");
+        KafkaTestClient client = connectClient((coordinatorId + 1) % 3, "apache-kafka-java");
+        client.sendRequest(new ListGroupsRequestData(), 5);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long[] allocatedBytes = {threads.getCurrentThreadAllocatedBytes()};
+        LongSummaryStatistics taskBytes = new LongSummaryStatistics();
+        scenario.simulation.addStepHook(() -> {
+            taskBytes.accept(threads.getCurrentThreadAllocatedBytes() - allocatedBytes[0]);
+            allocatedBytes[0] = threads.getCurrentThreadAllocatedBytes();
+        });
+
+        scenario.runForMs(1_000);
+
+        assertThat(taskBytes.getMax()).isBetween(1L, 300L * groupCount);
+        assertThat(receiveListing(client).split(", ")).doesNotHaveDuplicates().hasSize(groupCount);
     }
 
-    private long measureLargeListingMs() {
-        int groupCount = 5_001;
+    @Test
+    void listingOfOverFourMebibytesIsNotGathered() {
+        createGroups(10_001, "x".repeat(500));
+
+        assertThat(listGroupsConcurrently("apache-kafka-java", A, B, C))
+                .extracting(listing -> listing.equals("[]") ? 0 : listing.split(", ").length)
+                .containsExactlyInAnyOrder(10_001, 0, 0);
+
+        moveCoordinator(false);
+        scenario.runForMs(30_000);
+        assertThat(listGroups(coordinatorId, "apache-kafka-java").split(", ")).hasSize(10_001);
+    }
+
+    /** The result includes the group "billing". */
+    private void createGroups(int groupCount, String groupIdPrefix) {
         KafkaTestClient committer = scenario.connectClient(coordinatorId);
         for (int index = 1; index < groupCount; index++) {
             committer.sendRequest(
                     new OffsetCommitRequestData()
-                            .setGroupId("group-" + index)
+                            .setGroupId(groupIdPrefix + index)
                             .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
                                     .setName(Scenario.TOPIC_NAME)
                                     .setPartitions(
@@ -88,14 +121,6 @@ final class GroupListingTest {
                 committer.receiveResult(OffsetCommitResponseData.class, _ -> "");
             }
         }
-        int brokerId = (coordinatorId + 1) % 3;
-        String listing = listGroups(brokerId, "apache-kafka-java");
-        assertThat(listing.split(", ")).hasSize(groupCount);
-
-        scenario.getNode(brokerId).stallLoops("listing", 2_000);
-        long startMs = scenario.simulation.getNowMs();
-        assertThat(listGroups(brokerId, "apache-kafka-java")).isEqualTo(listing);
-        return scenario.simulation.getNowMs() - startMs;
     }
 
     @Test
