@@ -126,11 +126,17 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         while (true) {
             try {
                 ConsumerRecords<String, String> records = consumer.poll(Duration.ofSeconds(1));
-                if (hasNewEpoch(records) && isTopicRecreated()) {
+                // A position also passes transaction markers and aborted records, which poll does not return.
+                Map<TopicPartition, OffsetAndMetadata> nextPositions = new HashMap<>(records.nextOffsets());
+                nextPositions
+                        .entrySet()
+                        .removeIf(next -> next.getValue().offset() == positions.get(next.getKey()).offset());
+                if (hasNewEpoch(nextPositions) && isTopicRecreated()) {
                     return;
                 }
-                for (TopicPartition partition : records.partitions()) {
-                    storeCharges(partition, records.records(partition));
+                for (var next : nextPositions.entrySet()) {
+                    insertCharges(records.records(next.getKey()));
+                    commitPosition(next.getKey(), next.getValue());
                 }
             } catch (LogTruncationException truncation) {
                 if (isTopicRecreated()) {
@@ -152,12 +158,9 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
     }
 
     /** A recreated topic's epochs are above all those of its predecessor, so its first record has a new epoch. */
-    private boolean hasNewEpoch(ConsumerRecords<String, String> records) {
-        return records.partitions().stream()
-                .anyMatch(partition -> !records.records(partition)
-                        .getLast()
-                        .leaderEpoch()
-                        .equals(positions.get(partition).leaderEpoch()));
+    private boolean hasNewEpoch(Map<TopicPartition, OffsetAndMetadata> nextPositions) {
+        return nextPositions.entrySet().stream()
+                .anyMatch(next -> !next.getValue().leaderEpoch().equals(positions.get(next.getKey()).leaderEpoch()));
     }
 
     /** A broker that lags can still return a deleted topic's ID for the name, so an equal ID needs confirmation. */
@@ -208,8 +211,7 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         positions.keySet().removeAll(partitions);
     }
 
-    private void storeCharges(TopicPartition partition, List<ConsumerRecord<String, String>> records)
-            throws SQLException {
+    private void insertCharges(List<ConsumerRecord<String, String>> records) throws SQLException {
         for (ConsumerRecord<String, String> record : records) {
             executeUpdate(
                     "INSERT INTO charges VALUES (?, ?, ?, ?, ?, ?, FALSE)",
@@ -220,8 +222,6 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
                     record.key(),
                     Long.parseLong(record.value()));
         }
-        ConsumerRecord<String, String> lastRecord = records.getLast();
-        commitPosition(partition, new OffsetAndMetadata(lastRecord.offset() + 1, lastRecord.leaderEpoch(), ""));
     }
 
     /** The log no longer holds the records from {@code divergence} on. New records follow after an offset gap. */

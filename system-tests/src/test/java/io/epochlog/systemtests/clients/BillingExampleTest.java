@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -87,6 +88,26 @@ class BillingExampleTest {
         try (TestProcess process = createConsumer().start()) {
             assertThat(waitForCharges(process)).hasSize(14);
             assertThat(readCharges(true)).isEmpty();
+        }
+    }
+
+    @Test
+    void positionPassesAbortedRecordAndMarker() throws Exception {
+        fixture.getClients().createTopic(TOPIC, 1);
+        produceCharges(100, 5);
+        try (TestProcess process = createConsumer().start()) {
+            waitForCharges(process);
+            produceAbortedCharge();
+
+            Predicate<String> hasNoLag = output -> output.contains("Total lag: 0");
+            assertThat(Polling.pollUntil(
+                            StockClients.TIMEOUT,
+                            StockClients.POLL_TIMEOUT,
+                            () -> fixture.runCommand("group", "describe", "billing")
+                                    .output(),
+                            hasNoLag))
+                    .matches(hasNoLag);
+            assertThat(waitForCharges(process)).hasSize(5);
         }
     }
 
