@@ -49,6 +49,7 @@ import io.epochlog.storage.scrub.StartupVerifier;
 import io.epochlog.storage.scrub.VerificationMarker;
 import io.epochlog.storage.scrub.VerificationQueue;
 import io.epochlog.storage.scrub.WalVerifier;
+import io.epochlog.storage.transaction.OutcomeCache;
 import io.epochlog.storage.wal.AppendStallTracker;
 import io.epochlog.storage.wal.RollbackEvidence;
 import io.epochlog.storage.wal.WalEntry;
@@ -167,7 +168,8 @@ public final class WalLogStore implements LogStore {
                 settings,
                 new DiskThreads(runtime, settings, metrics),
                 metrics,
-                new ActiveFiles(runtime.disk()));
+                new ActiveFiles(runtime.disk()),
+                new OutcomeCache(OutcomeCache.DEFAULT_CAPACITY));
         VerificationMarker.VerifiedTimes verifiedTimes = VerificationMarker.createMarker(runtime.disk());
         StoreRecovery.Result recovery = StoreRecovery.recoverStore(context, identity);
         ProofFile proofFile = runtime.proofDirectory().openFile(WalProof.STORE_NAME);

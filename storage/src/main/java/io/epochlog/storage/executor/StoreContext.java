@@ -12,6 +12,7 @@ import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.common.TransientReadException;
 import io.epochlog.storage.file.ActiveFiles;
 import io.epochlog.storage.reader.SegmentReader;
+import io.epochlog.storage.transaction.OutcomeCache;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ public record StoreContext(
         StorageSettings settings,
         DiskThreads threads,
         StorageMetrics metrics,
-        ActiveFiles activeFiles) {
+        ActiveFiles activeFiles,
+        OutcomeCache outcomeCache) {
     private static final Logger LOG = LoggerFactory.getLogger(StoreContext.class);
     public static final int ATTEMPTS_PER_WARNING = 100;
 

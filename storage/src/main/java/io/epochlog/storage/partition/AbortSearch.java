@@ -51,8 +51,9 @@ final class AbortSearch {
                 applyEvent(TransactionEvent.readFrom(batches, position));
             }
         }
-        for (Long producerId : List.copyOf(openByProducerId.keySet())) {
-            TransactionRange known = index.findLongTransaction(producerId);
+        for (Sighting open : List.copyOf(openByProducerId.values())) {
+            TransactionRange known = index.findLongTransaction(
+                    open.range().producerId(), open.range().firstOffset());
             if (known != null) {
                 applyOutcome(known);
             }

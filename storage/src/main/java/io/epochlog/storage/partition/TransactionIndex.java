@@ -16,10 +16,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -27,19 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link LogTransactions} of one log: its {@link TransactionTable}, and the index reads that go beyond it. State thread only. */
 public final class TransactionIndex implements LogTransactions {
-    private static final int MAX_LONG_TRANSACTION_COUNT = 256;
-
     private final StoreContext context;
     private final StoreJournal journal;
     private final LogState log;
-    private final SequencedMap<Long, TransactionRange> longByProducerId = new LinkedHashMap<>();
-    private long longGeneration;
+    private long cacheScopeId;
+    private long cacheGeneration;
     private @Nullable TransactionScan scan;
 
     public TransactionIndex(StoreContext context, StoreJournal journal, LogState log) {
         this.context = context;
         this.journal = journal;
         this.log = log;
+        cacheScopeId = context.outcomeCache().createScope();
     }
 
     /** Implements {@link io.epochlog.storage.api.PartitionLog#getStableOffset}. */
@@ -122,23 +119,20 @@ public final class TransactionIndex implements LogTransactions {
             callback.accept(List.of());
             return;
         }
-        if (longGeneration != log.getGeneration()) {
-            longGeneration = log.getGeneration();
-            longByProducerId.clear();
+        if (cacheGeneration != log.getGeneration()) {
+            cacheGeneration = log.getGeneration();
+            cacheScopeId = context.outcomeCache().createScope();
         }
         new AbortSearch(this, log, callback).startSearch(batches);
     }
 
     @Nullable
-    TransactionRange findLongTransaction(long producerId) {
-        return longByProducerId.get(producerId);
+    TransactionRange findLongTransaction(long producerId, long offset) {
+        return context.outcomeCache().findTransaction(cacheScopeId, producerId, offset);
     }
 
     void addLongTransaction(TransactionRange range) {
-        longByProducerId.putLast(range.producerId(), range);
-        if (longByProducerId.size() > MAX_LONG_TRANSACTION_COUNT) {
-            longByProducerId.pollFirstEntry();
-        }
+        context.outcomeCache().addTransaction(cacheScopeId, range);
     }
 
     /** The result is null if the read fails, or if the log was truncated or has lost {@code offset} meanwhile. */

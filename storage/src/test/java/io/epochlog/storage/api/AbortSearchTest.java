@@ -14,10 +14,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An open bug: with over 256 concurrent transactions, each read of a replay searches the index up to their markers again. */
-class OpenAbortSearchTest {
+/** The cost of a replay with many concurrent transactions. */
+class AbortSearchTest {
     private static final int PRODUCER_COUNT = 400;
     private static final int BATCHES_PER_PRODUCER = 10;
 
@@ -41,7 +40,6 @@ class OpenAbortSearchTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void secondSearchReusesOutcomesOfFirst() {
         long firstReadCount = countSearchReads(0);
 
