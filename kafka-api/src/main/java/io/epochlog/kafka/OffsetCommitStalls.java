@@ -22,14 +22,17 @@ final class OffsetCommitStalls {
     private static final long STALL_TIMEOUT_MS = 1_500;
 
     /** The default {@code metadata.max.age.ms}, for which librdkafka keeps an unused coordinator. */
-    private static final long COORDINATOR_CACHE_TIME_MS = 900_000;
+    static final long COORDINATOR_CACHE_TIME_MS = 900_000;
 
     private final BrokerContext context;
     private final Map<Session, Timer> timersBySession = new HashMap<>();
-    private long lastReturnMs = Long.MIN_VALUE / 2;
+
+    /** Initially the start of this process, which has seen neither its own failure nor any earlier one. */
+    private long lastReturnMs;
 
     OffsetCommitStalls(BrokerContext context) {
         this.context = context;
+        lastReturnMs = context.getLoop().getMonotonicMs();
         context.controller().addMetadataListener(update -> {
             if (update.records().stream()
                             .anyMatch(record -> record instanceof MetadataRecord.PutBroker

@@ -25,6 +25,7 @@ class OffsetCommitStallsTest {
     })
     void disconnectsOnlyStalledLibrdkafkaProducerAfterFailure(
             String softwareName, boolean brokerFailed, boolean endsTransaction, boolean expectedClosed) {
+        cluster.simulation.runForMs(OffsetCommitStalls.COORDINATOR_CACHE_TIME_MS);
         TestClient client = connectClient(softwareName);
         if (brokerFailed) {
             cluster.controller.setBrokerLive(3, false);
