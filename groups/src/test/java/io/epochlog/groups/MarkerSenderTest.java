@@ -175,7 +175,8 @@ class MarkerSenderTest {
                                 0,
                                 partitionIds,
                                 0),
+                        false,
                         () -> canceled,
-                        () -> completedProducerIds.add(producerId)));
+                        _ -> completedProducerIds.add(producerId)));
     }
 }

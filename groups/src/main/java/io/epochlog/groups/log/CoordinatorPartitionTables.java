@@ -5,6 +5,7 @@ import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.groups.offsets.ReleasedOffset;
 import io.epochlog.groups.offsets.SavedOffsets;
 import io.epochlog.groups.transaction.PendingOffset;
+import io.epochlog.groups.transaction.PostponedMarker;
 import io.epochlog.groups.transaction.ProducerRegistration;
 import io.epochlog.runtime.codec.Codec;
 import java.util.List;
@@ -17,7 +18,8 @@ public record CoordinatorPartitionTables(
         RecordTable<DeletionMarker, DeletionMarker> deletionMarkers,
         RecordTable<Long, Long> deletionIndex,
         RecordTable<SavedOffsets.Key, SavedOffsets> hiddenOffsets,
-        RecordTable<SavedOffsets.Key, SavedOffsets> deletedOffsets) {
+        RecordTable<SavedOffsets.Key, SavedOffsets> deletedOffsets,
+        RecordTable<PostponedMarker.Key, PostponedMarker> postponedMarkers) {
     public static CoordinatorPartitionTables createEmpty() {
         return new CoordinatorPartitionTables(
                 new RecordTable<>(
@@ -31,7 +33,9 @@ public record CoordinatorPartitionTables(
                 new RecordTable<>(
                                 -503, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHiddenHeapBytes)
                         .shareKeysWith(SavedOffsets::key),
-                new RecordTable<>(-504, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHeapBytes));
+                new RecordTable<>(-504, SavedOffsets.Key.class, SavedOffsets.CODEC, SavedOffsets::estimateHeapBytes),
+                new RecordTable<>(
+                        -510, PostponedMarker.Key.class, PostponedMarker.CODEC, PostponedMarker::estimateHeapBytes));
     }
 
     public List<RecordTable<?, ?>> listTables() {
@@ -42,7 +46,8 @@ public record CoordinatorPartitionTables(
                 deletionMarkers,
                 deletionIndex,
                 hiddenOffsets,
-                deletedOffsets);
+                deletedOffsets,
+                postponedMarkers);
     }
 
     long getHeapBytes() {
@@ -52,6 +57,7 @@ public record CoordinatorPartitionTables(
                 + deletionMarkers.getHeapBytes()
                 + deletionIndex.getHeapBytes()
                 + hiddenOffsets.getHeapBytes()
-                + deletedOffsets.getHeapBytes();
+                + deletedOffsets.getHeapBytes()
+                + postponedMarkers.getHeapBytes();
     }
 }

@@ -14,6 +14,7 @@ import io.epochlog.runtime.StepQueue;
 import io.epochlog.runtime.Timer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
         coordinator = new TransactionCoordinator(
                 thread.getLoop(),
                 tables.registrations(),
+                tables.postponedMarkers(),
                 this,
                 thread.getMetrics().transactions());
         pendingOffsets = new PendingOffsets(tables.pendingOffsets());
@@ -93,9 +95,13 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     }
 
     @Override
-    public void sendMarkers(Transaction transaction, Runnable onComplete) {
+    public void sendMarkers(Transaction transaction, boolean skipsHidden, Consumer<List<PartitionId>> onComplete) {
         thread.postToStateThread(() -> thread.getMarkerSender()
-                .sendMarkers(transaction, () -> closed, () -> thread.postTask(() -> runIfOpen(onComplete))));
+                .sendMarkers(
+                        transaction,
+                        skipsHidden,
+                        () -> closed,
+                        skippedIds -> thread.postTask(() -> runIfOpen(() -> onComplete.accept(skippedIds)))));
     }
 
     @Override

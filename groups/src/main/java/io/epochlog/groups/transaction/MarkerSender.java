@@ -2,6 +2,7 @@ package io.epochlog.groups.transaction;
 
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.common.MetadataRefresher;
@@ -9,14 +10,18 @@ import io.epochlog.replication.transaction.TransactionChannel;
 import io.epochlog.replication.transaction.TransactionReply;
 import io.epochlog.replication.transaction.TransactionRequest;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.StepQueue;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Repeats a transaction's decision to each of its partitions until that has applied it. Confined to the state thread.
@@ -67,11 +72,21 @@ public final class MarkerSender {
         return channel;
     }
 
-    /** {@code transaction} has at least one partition. {@code onComplete} does not run once {@code canceled} is true. */
-    public void sendMarkers(Transaction transaction, BooleanSupplier canceled, Runnable onComplete) {
+    /**
+     * Runs {@code onComplete} once every partition has committed its marker, is purged or was skipped, unless {@code canceled} is true.
+     *
+     * @param transaction has at least one partition
+     * @param skipsHidden whether a partition of a hidden topic is skipped after a refusal, from feature version 5 on
+     * @param onComplete takes the skipped partitions
+     */
+    public void sendMarkers(
+            Transaction transaction,
+            boolean skipsHidden,
+            BooleanSupplier canceled,
+            Consumer<List<PartitionId>> onComplete) {
         pendingMarkerCount += transaction.partitionIds().size();
         submitDistribution(
-                new Decision(transaction, canceled, onComplete),
+                new Decision(transaction, skipsHidden, canceled, onComplete),
                 transaction.partitionIds().iterator());
     }
 
@@ -100,14 +115,27 @@ public final class MarkerSender {
         return image.getGeneration() > 0 && image.getHistory().isStable() && image.findPartition(partitionId) == null;
     }
 
+    private boolean canPostponeMarker(PartitionId partitionId) {
+        MetadataImage image = controller.getImage();
+        Topic topic = image.findTopic(partitionId.topicId());
+        return image.getFeatureVersion() >= FeatureVersion.V5 && topic != null && topic.isHidden();
+    }
+
     private final class Decision {
         private final Transaction transaction;
+        private final boolean skipsHidden;
         private final BooleanSupplier canceled;
-        private final Runnable onComplete;
+        private final Consumer<List<PartitionId>> onComplete;
+        private final List<PartitionId> skippedIds = new ArrayList<>();
         private int remainingCount;
 
-        Decision(Transaction transaction, BooleanSupplier canceled, Runnable onComplete) {
+        Decision(
+                Transaction transaction,
+                boolean skipsHidden,
+                BooleanSupplier canceled,
+                Consumer<List<PartitionId>> onComplete) {
             this.transaction = transaction;
+            this.skipsHidden = skipsHidden;
             this.canceled = canceled;
             this.onComplete = onComplete;
             remainingCount = transaction.partitionIds().size();
@@ -124,7 +152,7 @@ public final class MarkerSender {
         void finishPartition() {
             pendingMarkerCount--;
             if (--remainingCount == 0 && !canceled.getAsBoolean()) {
-                onComplete.run();
+                onComplete.accept(skippedIds);
             }
         }
     }
@@ -179,6 +207,9 @@ public final class MarkerSender {
         private void finishAttempt(Decision decision, boolean ended) {
             unansweredCount--;
             if (ended) {
+                finishDecision(decision);
+            } else if (decision.skipsHidden && canPostponeMarker(partitionId)) {
+                decision.skippedIds.add(partitionId);
                 finishDecision(decision);
             } else {
                 refusedDecisions.add(decision);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts the identities in its upper 32 bits, and the earlier transactions of {@code producer} in the others
  * @param producer the identity in its batches
- * @param partitionIds ascending; empty once all have their markers
+ * @param partitionIds ascending; empty once each has its marker, or a {@link PostponedMarker}
  * @param forcedEpochSum {@link TransactionHost#sumForcedEpochs}, with each partition as it was when it was added. A commit
  *     requires that the current sum is not higher, so a negative value makes the transaction rollback-only, also for release 0.4.0.
  */

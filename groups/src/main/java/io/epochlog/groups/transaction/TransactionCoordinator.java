@@ -42,6 +42,7 @@ public final class TransactionCoordinator {
     private final TransactionHost host;
     private final TransactionMetrics metrics;
     private final Registrations registrations;
+    private final PostponedMarkers postponedMarkers;
     private final Map<String, Timer> timeoutsById = new HashMap<>();
     private final Map<String, Set<Runnable>> waitersById = new HashMap<>();
 
@@ -53,6 +54,7 @@ public final class TransactionCoordinator {
     public TransactionCoordinator(
             EventLoop clock,
             RecordTable<String, ProducerRegistration> table,
+            RecordTable<PostponedMarker.Key, PostponedMarker> postponedTable,
             TransactionHost host,
             TransactionMetrics metrics) {
         this.clock = clock;
@@ -60,6 +62,7 @@ public final class TransactionCoordinator {
         this.host = host;
         this.metrics = metrics;
         registrations = new Registrations(clock, table, host);
+        postponedMarkers = new PostponedMarkers(postponedTable, host);
     }
 
     public boolean hasOngoingTransaction(String id) {
@@ -69,6 +72,7 @@ public final class TransactionCoordinator {
 
     /** Finishes the decided transactions. Timeouts start anew, since another broker's clock measured them so far. */
     public void resumeTransactions() {
+        postponedMarkers.resumeMarkers();
         for (ProducerRegistration registration : List.copyOf(table.getValues())) {
             Transaction transaction = registration.transaction();
             if (predatesForcedElection(registration)
@@ -171,6 +175,7 @@ public final class TransactionCoordinator {
     public Transaction addPartitions(String id, ProducerIdentity claimed, List<PartitionId> partitionIds) {
         ProducerRegistration known = getCheckedRegistration(id, claimed);
         checkNotEnding(known);
+        postponedMarkers.checkNonePostponed(claimed.producerId(), partitionIds);
         Transaction ongoing = known.findOngoingTransaction();
         Transaction extended = (ongoing != null ? ongoing : createTransaction(known))
                 .addPartitions(partitionIds, host::sumForcedEpochs);
@@ -258,6 +263,10 @@ public final class TransactionCoordinator {
 
     /** Answers a partition in which a transaction of the request's producer is open. */
     public TransactionReply resolveTransaction(TransactionRequest.Resolve request) {
+        TransactionReply postponedOutcome = postponedMarkers.findOutcome(request);
+        if (postponedOutcome != null) {
+            return postponedOutcome;
+        }
         ProducerRegistration known =
                 registrations.findByTransactionOwner(request.producer().producerId());
         Transaction last = known == null ? null : known.transaction();
@@ -349,17 +358,24 @@ public final class TransactionCoordinator {
 
     private void sendMarkers(String id, Transaction decided) {
         markerStartMsById.put(id, clock.getMonotonicMs());
-        host.sendMarkers(decided, () -> {
-            markerStartMsById.remove(id);
-            ProducerRegistration known = Objects.requireNonNull(table.findValue(id));
-            registrations.putRegistration(
-                    known.withTransaction(decided.withPartitions(List.of()), clock.getWallClockMs()));
-            Set<Runnable> waiters = waitersById.remove(id);
-            if (waiters != null) {
-                waiters.forEach(Runnable::run);
-                waiters.clear();
+        host.sendMarkers(decided, true, skippedIds -> {
+            if (postponedMarkers.tryPostpone(Objects.requireNonNull(table.findValue(id)), skippedIds)) {
+                completeTransaction(id, decided);
+            } else {
+                host.sendMarkers(decided.withPartitions(skippedIds), false, _ -> completeTransaction(id, decided));
             }
         });
+    }
+
+    private void completeTransaction(String id, Transaction decided) {
+        markerStartMsById.remove(id);
+        ProducerRegistration known = Objects.requireNonNull(table.findValue(id));
+        registrations.putRegistration(known.withTransaction(decided.withPartitions(List.of()), clock.getWallClockMs()));
+        Set<Runnable> waiters = waitersById.remove(id);
+        if (waiters != null) {
+            waiters.forEach(Runnable::run);
+            waiters.clear();
+        }
     }
 
     private void startTimeout(ProducerRegistration registration) {

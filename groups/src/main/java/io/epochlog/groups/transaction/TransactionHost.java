@@ -3,6 +3,7 @@ package io.epochlog.groups.transaction;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.Timer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -13,8 +14,8 @@ public interface TransactionHost {
 
     Timer scheduleTask(long delayMs, Runnable task);
 
-    /** Runs {@code onComplete} once every partition of a decided transaction has committed its marker, or is deleted. */
-    void sendMarkers(Transaction transaction, Runnable onComplete);
+    /** Implemented by {@link MarkerSender#sendMarkers}. */
+    void sendMarkers(Transaction transaction, boolean skipsHidden, Consumer<List<PartitionId>> onComplete);
 
     /** Returns a sum over the partitions that increases with each forced election of one of them. */
     long sumForcedEpochs(List<PartitionId> partitionIds);

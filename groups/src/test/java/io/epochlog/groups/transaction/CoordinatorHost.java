@@ -19,7 +19,12 @@ final class CoordinatorHost implements TransactionHost {
     final List<Transaction> sentMarkers = new ArrayList<>();
     TransactionCoordinator coordinator;
     RecordTable<String, ProducerRegistration> table;
+    RecordTable<PostponedMarker.Key, PostponedMarker> postponedTable;
     long maxHeapBytes = 1 << 20;
+    int lastForcedEpoch = -1;
+
+    /** The partitions of hidden topics that refuse their markers. */
+    List<PartitionId> refusingIds = List.of();
 
     private final EventLoop loop = simulation.getNode(1).start().loop();
     private final List<Consumer<RecordTable<?, ?>>> committedRecords = new ArrayList<>();
@@ -39,14 +44,19 @@ final class CoordinatorHost implements TransactionHost {
         markerCompletions.clear();
         table = new RecordTable<>(
                 -3, String.class, ProducerRegistration.CODEC, ProducerRegistration::estimateHeapBytes);
-        committedRecords.forEach(record -> record.accept(table));
-        coordinator = new TransactionCoordinator(loop, table, this, new TransactionMetrics(_ -> {}, _ -> {}, _ -> {}));
+        postponedTable = new RecordTable<>(
+                -510, PostponedMarker.Key.class, PostponedMarker.CODEC, PostponedMarker::estimateHeapBytes);
+        List.of(table, postponedTable).forEach(target -> committedRecords.forEach(record -> record.accept(target)));
+        coordinator = new TransactionCoordinator(
+                loop, table, postponedTable, this, new TransactionMetrics(_ -> {}, _ -> {}, _ -> {}));
         coordinator.resumeTransactions();
     }
 
     void commitChanges() {
-        table.writeChanges((key, value) -> committedRecords.add(
-                target -> target.loadRecord(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value))));
+        for (RecordTable<?, ?> source : List.of(table, postponedTable)) {
+            source.writeChanges((key, value) -> committedRecords.add(
+                    target -> target.loadRecord(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value))));
+        }
         runAndClear(commitTasks);
     }
 
@@ -66,9 +76,18 @@ final class CoordinatorHost implements TransactionHost {
     }
 
     @Override
-    public void sendMarkers(Transaction transaction, Runnable onComplete) {
+    public void sendMarkers(Transaction transaction, boolean skipsHidden, Consumer<List<PartitionId>> onComplete) {
         sentMarkers.add(transaction);
-        markerCompletions.add(onComplete);
+        markerCompletions.add(() -> {
+            List<PartitionId> refusedIds = transaction.partitionIds().stream()
+                    .filter(refusingIds::contains)
+                    .toList();
+            if (skipsHidden || refusedIds.isEmpty()) {
+                onComplete.accept(refusedIds);
+            } else {
+                sendMarkers(transaction, false, onComplete);
+            }
+        });
     }
 
     @Override
@@ -83,7 +102,7 @@ final class CoordinatorHost implements TransactionHost {
 
     @Override
     public int getLastForcedEpoch() {
-        return -1;
+        return lastForcedEpoch;
     }
 
     @Override

@@ -73,9 +73,9 @@ final class TransactionLoadTest {
 
     @Test
     void unavailablePartitionDoesNotDelayLargeRequestOfOtherProducer() {
-        TransactionScenario producer = OpenTransactionStallsTest.createProducerScenario();
+        TransactionScenario producer = TransactionStallsTest.createProducerScenario();
         createTopic(producer.scenario, "healthy", 1);
-        for (TransactionRequests requests : OpenTransactionStallsTest.commitWithoutMarkers(producer, 20)) {
+        for (TransactionRequests requests : TransactionStallsTest.commitWithoutMarkers(producer, 20)) {
             sendLargeBatch(producer.scenario, withTopic(requests, "healthy"));
         }
         producer.scenario.runForMs(100);
@@ -85,11 +85,11 @@ final class TransactionLoadTest {
 
     @Test
     void batchDoesNotWaitForOverdueMarkers() {
-        TransactionScenario producer = OpenTransactionStallsTest.createProducerScenario();
+        TransactionScenario producer = TransactionStallsTest.createProducerScenario();
         ClusterScenario scenario = producer.scenario;
         createTopic(scenario, "healthy", 1);
         TransactionRequests requests = withTopic(
-                OpenTransactionStallsTest.commitWithoutMarkers(producer, 1).getFirst(), "healthy");
+                TransactionStallsTest.commitWithoutMarkers(producer, 1).getFirst(), "healthy");
         scenario.runForMs(2_000);
 
         long startMs = scenario.simulation.getNowMs();
