@@ -42,7 +42,9 @@ final class TransactionWorkload {
     static List<ClientActor> startActors(
             SimulatedCluster cluster, Topic topic, ReplicaChecker replicas, boolean withRacks) {
         cluster.createTopic(Topic.OFFSETS_TOPIC_NAME, OFFSETS_PARTITION_COUNT, Map.of());
-        TransactionChecker checker = new TransactionChecker();
+        TransactionChecker checker = new TransactionChecker(
+                (partitionIndex, offset) -> replicas.getCommittedLog(new PartitionId(topic.id(), partitionIndex))
+                        .isRemovedOffset(offset));
         RegistrationLosses losses = new RegistrationLosses(cluster);
         List<ClientActor> actors = new ArrayList<>();
         actors.add(new TransactionalActor(cluster, topic, checker, losses, 1));

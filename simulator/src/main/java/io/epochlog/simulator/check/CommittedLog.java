@@ -35,6 +35,7 @@ public final class CommittedLog {
     /** The history of the latest leader that committed. Unlike the batches, it has no gaps. */
     private final EpochHistory committedHistory = new EpochHistory();
 
+    private final Map<Long, Long> removedEndOffsetsByStart = new TreeMap<>();
     private final RemovedRecords removedRecords;
     private final CompactionChecker compaction;
     private long endOffset;
@@ -222,10 +223,18 @@ public final class CommittedLog {
         return findCommonEndOffset(log) >= endOffset;
     }
 
+    /** Returns whether a forced election has removed the committed {@code offset}. */
+    public boolean isRemovedOffset(long offset) {
+        return removedEndOffsetsByStart.entrySet().stream()
+                .anyMatch(range -> range.getKey() <= offset && offset < range.getValue());
+    }
+
     /** Forgets what the leader of a forced election lacks. The operator has accepted that loss. */
     public void applyForcedElection(int epoch, PartitionLog leaderLog) {
         forcedEpoch = epoch;
+        long previousEndOffset = endOffset;
         endOffset = Math.min(endOffset, findCommonEndOffset(leaderLog));
+        removedEndOffsetsByStart.merge(endOffset, previousEndOffset, Math::max);
         batchesByOffset.tailMap(endOffset).values().stream()
                 .filter(Batch::hasRecords)
                 .forEach(batch -> removedRecords.addBatch(batch.bytes(), epoch));

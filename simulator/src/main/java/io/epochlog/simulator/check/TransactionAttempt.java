@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction of a simulated producer. Every observation of it, by any client, must imply the same outcome. */
@@ -93,15 +94,27 @@ public final class TransactionAttempt {
         }
     }
 
-    /** Notes where an acknowledgement or a delivery puts a batch. Each batch has one offset, and they are in sending order. */
-    public void recordBatchOffset(int partitionIndex, int batchIndex, long offset) {
+    /**
+     * Notes where an acknowledgement or a delivery puts a batch. Each batch has one offset, and they are in sending order. Only a
+     * forced election lets a retry follow a later batch, and the transaction must then abort.
+     */
+    void recordBatchOffset(int partitionIndex, int batchIndex, long offset, LongPredicate isRemoved) {
         NavigableMap<Integer, Long> offsets = getOffsets(partitionIndex);
-        offsets.forEach((otherIndex, otherOffset) -> {
-            if (Integer.compare(otherIndex, batchIndex) != Long.compare(otherOffset, offset)) {
+        for (Map.Entry<Integer, Long> other : new TreeMap<>(offsets).entrySet()) {
+            long otherOffset = other.getValue();
+            if (Integer.compare(other.getKey(), batchIndex) == Long.compare(otherOffset, offset)) {
+                continue;
+            }
+            if (!isRemoved.test(Math.min(offset, otherOffset)) || isRemoved.test(Math.max(offset, otherOffset))) {
                 throw createViolation("batchIndex=" + batchIndex + " at offset=" + offset + " of partition="
                         + partitionIndex + " is a duplicate or out of order; offsetsByBatchIndex=" + offsets);
             }
-        });
+            recordOutcome(false, "a forced election removed its offset=" + Math.min(offset, otherOffset));
+            if (offset < otherOffset) {
+                return;
+            }
+            offsets.remove(other.getKey());
+        }
         offsets.put(batchIndex, offset);
     }
 

@@ -6,17 +6,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Attributes the transactional batches of one topic to their {@link TransactionAttempt}s. It uses only what clients see. */
+/** Attributes the transactional batches of one topic to their {@link TransactionAttempt}s. It uses only what clients see, and the offsets that forced elections removed. */
 public final class TransactionChecker {
+    private final BiPredicate<Integer, Long> isRemoved;
     private final List<TransactionAttempt> attempts = new ArrayList<>();
     private final Map<Position, Integer> attemptIdsByPosition = new HashMap<>();
     private final Map<ProducerIdentity, TransactionAttempt> lastAttemptsByProducer = new HashMap<>();
 
     private record Position(int partitionIndex, long offset) {}
+
+    /** {@code isRemoved} takes a partition index and an offset. */
+    public TransactionChecker(BiPredicate<Integer, Long> isRemoved) {
+        this.isRemoved = isRemoved;
+    }
 
     public TransactionAttempt createAttempt() {
         attempts.add(new TransactionAttempt(attempts.size()));
@@ -34,7 +41,7 @@ public final class TransactionChecker {
 
     public void recordAcknowledgement(TransactionAttempt attempt, int partitionIndex, int batchIndex, long offset) {
         recordPosition(attempt, new Position(partitionIndex, offset));
-        attempt.recordBatchOffset(partitionIndex, batchIndex, offset);
+        attempt.recordBatchOffset(partitionIndex, batchIndex, offset, other -> isRemoved.test(partitionIndex, other));
     }
 
     public void recordIdentity(TransactionAttempt attempt, ProducerIdentity producer) {
@@ -63,7 +70,11 @@ public final class TransactionChecker {
                 recordPosition(attempt, position);
                 if (delivered) {
                     attempt.recordOutcome(true, "a consumer delivered " + position);
-                    attempt.recordBatchOffset(partitionIndex, batchIndex, position.offset());
+                    attempt.recordBatchOffset(
+                            partitionIndex,
+                            batchIndex,
+                            position.offset(),
+                            other -> isRemoved.test(partitionIndex, other));
                 } else if (!attempt.hasGuessedAbort(partitionIndex)) {
                     attempt.recordOutcome(false, "a consumer dropped " + position);
                 }

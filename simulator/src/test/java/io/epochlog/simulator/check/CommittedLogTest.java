@@ -107,6 +107,7 @@ final class CommittedLogTest {
         committed.applyForcedElection(2, createLeaderLog(1));
 
         assertThat(committed.getEndOffset()).isEqualTo(1);
+        assertThat(List.of(0L, 1L, 2L)).filteredOn(committed::isRemovedOffset).containsExactly(1L);
         committed.recordBatches(createBatch(2, 1_000, 11), "broker=1");
         assertViolation(() -> committed.recordBatches(createBatch(2, 1, 12), "broker=1"), "P3", "reuses offset=1");
         assertViolation(() -> committed.getRemovedRecords().checkQuarantines(List.of()), "quarantine", "at offset=1");
