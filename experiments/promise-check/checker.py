@@ -1,7 +1,10 @@
 """Checks a history against the promises. The client `final` has read every topic after the last write."""
-import bisect, collections, itertools
+import bisect, collections, itertools, re
 
 FOLLOWING_ROLES = ("member", "tail")
+MAX_STALL_SECONDS = 5
+# The first two wait by design, for a timer or for their own backlog. The manual exempts KafkaJS's consumers from P5.
+UNLIMITED_CLIENTS = r"protected-pausing|flood-java|read-.*kafkajs"
 
 
 def group_events(events, get_key):
@@ -54,6 +57,7 @@ class Checker:
         self.check_offset_queries()
         self.check_commits()
         self.check_unwritable_intervals()
+        self.check_stalls()
         for event in self.events["FATAL"]:
             self.violations["client ended with an error"].append(event)
         return dict(self.violations)
@@ -176,6 +180,12 @@ class Checker:
             for event in itertools.chain(self.events["ACK"], self.events["READ"]):
                 if interval.number < event.micros < interval.micros and event.record_id in self.sends and self.sends[event.record_id].micros > interval.number:
                     self.violations["P1 acknowledged or read with one replica"].append(event)
+
+    def check_stalls(self):
+        for fault, stalls in self.measure_stalls().items():
+            for client, seconds in stalls.items():
+                if seconds > MAX_STALL_SECONDS and re.fullmatch(fault.client, client) and not re.fullmatch(UNLIMITED_CLIENTS, client):
+                    self.violations["P5 stall"].append(f"client={client} seconds={seconds:.1f} after [{fault.text}]")
 
     def measure_stalls(self):
         """Returns {fault: {client: seconds}}: the longest time from a send to its acknowledgement, or from that to a group's first read.

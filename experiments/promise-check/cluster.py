@@ -143,9 +143,10 @@ class Cluster:
         with open(self.directory / "operator.history", "a") as file:
             print(time.monotonic_ns() // 1000, kind, client, topic, -1, -1, "-", number, " ".join(text.split()), sep="\t", file=file)
 
-    def record_note(self, text, kind="NOTE"):
+    def record_note(self, text, kind="NOTE", limited_clients=""):
+        """A FAULT or PHASE limits the stalls of the clients whose names match the pattern limited_clients, by default of all."""
         print(time.strftime("%T"), text, flush=True)
-        self.record_event(kind, number=round(os.getloadavg()[0]), text=text)
+        self.record_event(kind, client=limited_clients or ".*", number=round(os.getloadavg()[0]), text=text)
 
     def expect_true(self, condition, description):
         self.record_note(f"{'passed' if condition else 'FAILED'}: {description}")

@@ -96,7 +96,7 @@ def run_undelete(cluster):
     commit_offsets(cluster, "stopped", "events", 17)
     commit_offsets(cluster, "deleted", "events", 23)
     cluster.run_command("group", "delete", "deleted", check=True)
-    faults.record_fault(cluster, "delete both topics")
+    faults.record_fault(cluster, "delete both topics", faults.NO_CLIENT)
     for topic in topics.split(","):
         cluster.run_command("topic", "delete", topic, check=True)
     faults.restore_old_disk(cluster, cluster.random.choice(cluster.brokers))

@@ -3,8 +3,12 @@ import collections, concurrent.futures, shutil, signal, subprocess, time
 from cluster import wait_until
 
 
-def record_fault(cluster, text):
-    cluster.record_note(text, "FAULT")
+# P5 covers the failure of one broker. Clients need the settings of config/clients only for one that is silent towards them.
+TUNED_CLIENTS, NO_CLIENT = ".*tuned.*", "-"
+
+
+def record_fault(cluster, text, limited_clients=""):
+    cluster.record_note(text, "FAULT", limited_clients)
 
 
 def kill_node(cluster, node, down_seconds=8):
@@ -40,7 +44,7 @@ def isolate_from_nodes(cluster, node):
 
 
 def isolate_from_all(cluster, node):
-    record_fault(cluster, f"isolate {node.node_id} from nodes and clients")
+    record_fault(cluster, f"isolate {node.node_id} from nodes and clients", TUNED_CLIENTS)
     cluster.isolate_nodes([node], includes_clients=True)
     time.sleep(8)
     cluster.isolate_nodes([])
@@ -57,7 +61,7 @@ def disconnect_in_turn(cluster):
 
 def pause_repeatedly(cluster, duration_seconds):
     """Each broker independently runs for up to 5 s and is paused for up to 2.2 s, as on an overloaded host."""
-    record_fault(cluster, f"pause all brokers at random for {duration_seconds} s")
+    record_fault(cluster, f"pause all brokers at random for {duration_seconds} s", NO_CLIENT)
     end_seconds = time.monotonic() + duration_seconds
 
     def pause_broker(broker):
@@ -110,6 +114,7 @@ def restore_old_disk(cluster, node, is_last_disk_only=False):
             shutil.rmtree(disk)
             (copy_directory / disk.name).rename(disk)
         shutil.rmtree(copy_directory)
+    cluster.expected_errors.append("the disk was restored, or has lost writes")
     restart_with_changes(cluster, node, "last disk old" if is_last_disk_only else "old disks", restore_files)
 
 
@@ -126,7 +131,7 @@ def pause_bucket(cluster):
 
 def reboot_all_nodes(cluster, old_broker=None):
     """Deleted proofs make the restart count as a reboot. Unsynced writes survive, unlike in a power loss."""
-    record_fault(cluster, "reboot all nodes" + (f", {old_broker.node_id} on old disks" if old_broker else ""))
+    record_fault(cluster, "reboot all nodes" + (f", {old_broker.node_id} on old disks" if old_broker else ""), NO_CLIENT)
     for node in cluster.nodes:
         node.stop_process()
         shutil.rmtree(node.proof_directory, ignore_errors=True)
@@ -140,7 +145,7 @@ def reboot_all_nodes(cluster, old_broker=None):
 def leave_one_replica(cluster):
     """Pauses one of three brokers and kills another."""
     paused_broker, killed_broker = cluster.random.sample(cluster.brokers, 2)
-    record_fault(cluster, f"pause {paused_broker.node_id} and kill {killed_broker.node_id}")
+    record_fault(cluster, f"pause {paused_broker.node_id} and kill {killed_broker.node_id}", NO_CLIENT)
     paused_broker.process.send_signal(signal.SIGSTOP)
     killed_broker.stop_process()
     time.sleep(0.1)
@@ -185,10 +190,10 @@ def find_busiest_leader(cluster):
 def move_leadership_rapidly(cluster, topic, is_killing):
     """Fails four successive leaders of partition 0, each after it has appended batches that no follower has.
 
-    The leaders are killed, which needs six replicas, or each loses its connections to other nodes until the next one leads."""
+    The leaders are killed, which needs six replicas, or each loses its connections to other nodes until the next one leads. Returns the times of the changes."""
     state = cluster.read_partitions()[topic, 0]
     observer = next((broker for broker in cluster.brokers if broker.node_id not in state.replicas))
-    record_fault(cluster, f"{'kill' if is_killing else 'disconnect'} four successive leaders of {topic}-0")
+    record_fault(cluster, f"{'kill' if is_killing else 'disconnect'} four successive leaders of {topic}-0", f"write-{topic}[0-9]-java" if is_killing else "")
     change_times, killed_brokers = [], []
     for _ in range(4):
         leader, previous_epoch = cluster.brokers[state.leader], state.epoch
@@ -212,6 +217,7 @@ def move_leadership_rapidly(cluster, topic, is_killing):
     time.sleep(6 if killed_brokers else 0)
     for broker in killed_brokers:
         broker.start_process()
+    return change_times
 
 
 def crash_during_truncation(cluster, broker):

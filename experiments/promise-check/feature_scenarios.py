@@ -113,7 +113,7 @@ def run_producer_pacing(cluster):
 def start_kafkajs_groups(cluster):
     """Starts four groups with default settings and four with short timeouts, each in a process of its own."""
     options = json.dumps({"sessionTimeout": 6000, "heartbeatInterval": 1000, "maxWaitTimeInMs": 500, "retry": {"retries": 1, "maxRetryTime": 500}})
-    groups = {f"{kind}{index}": options if kind == "short" else "{}" for kind in ("default", "short") for index in range(4)}
+    groups = {f"read-{kind}{index}-kafkajs": options if kind == "short" else "{}" for kind in ("default", "short") for index in range(4)}
     for group, group_options in groups.items():
         cluster.start_clients("kafkajs", specify_client("member", group, "plain", options=group_options))
     cluster.start_clients("java", specify_client("producer", "write-java", "plain"), specify_client("member", "classic-java", "plain"))
@@ -154,9 +154,9 @@ def run_kafkajs_failover_on_kafka(cluster):
     wait_until(lambda: all("Kafka Server started" in node.log_path.read_text() for node in cluster.brokers), 120, "Kafka has not started")
     cluster.create_topic("plain", 6)
     groups = start_kafkajs_groups(cluster)
-    broker = cluster.find_coordinator("default0")
+    broker = cluster.find_coordinator("read-default0-kafkajs")
     record_coordinated_groups(cluster, broker, groups)
-    faults.record_fault(cluster, f"kill {broker.node_id}")
+    faults.record_fault(cluster, f"kill {broker.node_id}", faults.NO_CLIENT)
     broker.stop_process()
     time.sleep(90)
     finish_history(cluster, is_epochlog=False)
@@ -202,4 +202,4 @@ def run_follower_reads(cluster):
     wait_for_first_events(cluster)
     inject_faults(cluster, [lambda: faults.terminate_node(cluster, cluster.brokers[0], 20), lambda: faults.isolate_from_nodes(cluster, cluster.brokers[3]),
                             lambda: faults.kill_node(cluster, cluster.brokers[1], 20)])
-    finish_history(cluster, stall_limit_seconds=5)
+    finish_history(cluster)

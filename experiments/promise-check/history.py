@@ -12,6 +12,8 @@
 | TOPIC                      |              | partitions     | settings            |
 | CLIENT                     |              |                | role                |
 | FAULT, PHASE, NOTE         |              | load average   | description         |
+
+The client of a FAULT or PHASE is a pattern for the clients whose stalls P5 limits.
 """
 import collections, gc, sys
 

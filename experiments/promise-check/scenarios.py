@@ -1,7 +1,7 @@
 """Scenarios that record the standard load through faults."""
 import time
 import faults
-from workload import finish_history, specify_client, start_standard_load
+from workload import finish_history, specify_client, start_standard_load, wait_for_first_events
 
 SCENARIOS, DEFAULT_NAMES = {}, []
 SMALL_FILES = {"storage.checkpoint.interval.bytes": 1 << 20, "storage.segment.bytes": 1 << 18, "storage.cache.bytes": 1 << 24}
@@ -107,3 +107,18 @@ def run_thirty_brokers(cluster):
 def run_seven_brokers(cluster):
     """The same failures on a cluster that fits six cores."""
     run_brief_failures(cluster, 100)
+
+
+@register_scenario(broker_count=4, settings={"controller.broker.timeout.ms": 300, "broker.controller.timeout.ms": 300, "broker.heartbeat.interval.ms": 30, "replication.stall.timeout.ms": 500})
+def run_four_leaders_in_two_seconds(cluster):
+    """With three replicas. Each change waits for controller.broker.timeout.ms, so its default of 1 s allows four changes in 3 s."""
+    cluster.start_nodes()
+    cluster.create_topic("three", 4)
+    cluster.start_clients("java", specify_client("producer", "write-java", "three", rate=300, skew=3), specify_client("tail", "tail-java", "three"), specify_client("member", "classic-java", "three"))
+    cluster.start_clients("librdkafka", specify_client("producer", "write-librdkafka", "three", rate=300, skew=3), specify_client("member", "classic-librdkafka", "three"))
+    wait_for_first_events(cluster)
+    sequences = []
+    inject_faults(cluster, [lambda: sequences.append(faults.move_leadership_rapidly(cluster, "three", False))] * 5)
+    rapid_count = sum(len(times) == 4 and times[-1] - times[0] <= 2 for times in sequences)
+    cluster.expect_true(rapid_count, f"rapid_count={rapid_count} of {len(sequences)} sequences had four changes within 2 s")
+    finish_history(cluster)

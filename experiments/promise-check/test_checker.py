@@ -35,6 +35,7 @@ def create_returned_key():
 
 final_read, tail_read = (select_event("READ", client=client, topic="plain", partition=0) for client in ("final", "tail-java"))
 ack = select_event("ACK", client="write-java", topic="plain", partition=0)
+last_ack = max(event for event in original_events["ACK"] if event.client == "write-tuned-java")
 aborted_send = next(send for send in original_events["SEND"] if not original.is_visible(send.record_id))
 aborted_request = Event(0, "OFFSET_FETCH", aborted_send.client, "-", -1, int(aborted_send.text.rsplit(".", 1)[1]), "-", 0, "-")
 latest_value = [read for read in original.reads["final", "balances", 0] if read.number >= 0][-1]
@@ -50,6 +51,7 @@ MUTATIONS = {
     "P3 consumer without a group repeated records": ([], [tail_read]),
     "P4 one record at two offsets": ([], [final_read._replace(offset=10**9)]),
     "P4 records out of order": replace_event(ack, offset=10**9),
+    "P5 stall": replace_event(last_ack, micros=last_ack.micros + 6_000_000),
     "read of an open or aborted transaction": ([], [create_read(aborted_send, "tail-transactions-java", 10**9)]),
     "committed transaction is incomplete": ([select_event("READ", client="final", topic="credits")], []),
     "offset of an uncommitted transaction": ([], [aborted_request]),

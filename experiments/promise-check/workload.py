@@ -75,7 +75,7 @@ def has_every_reader_caught_up(events):
                for key, offset in end_offsets.items() if key[0] in client.topic.split(","))
 
 
-def finish_history(cluster, is_epochlog=True, stall_limit_seconds=None):
+def finish_history(cluster, is_epochlog=True):
     """Ends the load, reads every topic again, compares the replicas and checks the history."""
     reader = HistoryReader(cluster.directory)
 
@@ -96,9 +96,6 @@ def finish_history(cluster, is_epochlog=True, stall_limit_seconds=None):
     wait_until(lambda: all(process.poll() is not None for process in cluster.client_processes), 10)
     checker = Checker(reader.read_new_events())
     cluster.failures += checker.print_report()
-    if stall_limit_seconds:
-        stall_seconds = max(seconds for stalls in checker.measure_stalls().values() for seconds in stalls.values())
-        cluster.expect_true(stall_seconds <= stall_limit_seconds, f"the longest stall is {stall_seconds:.1f} s, with stall_limit_seconds={stall_limit_seconds}")
     if is_epochlog:
         check_nodes(cluster)
 
