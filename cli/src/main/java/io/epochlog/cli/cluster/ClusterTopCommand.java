@@ -46,11 +46,10 @@ final class ClusterTopCommand implements Callable<Integer> {
         try (Admin admin = connection.createAdmin()) {
             if (frameCount == null && !output.isJson() && TerminalScreen.isAvailable()) {
                 drawFrames(admin);
-            } else {
-                printFrames(admin);
+                return CommandLine.ExitCode.OK;
             }
+            return printFrames(admin) ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
         }
-        return CommandLine.ExitCode.OK;
     }
 
     private void drawFrames(Admin admin) throws InterruptedException, IOException {
@@ -69,15 +68,18 @@ final class ClusterTopCommand implements Callable<Integer> {
         }
     }
 
-    /** Also ends when the reader of the output has exited. */
-    private void printFrames(Admin admin) throws InterruptedException {
+    /** Also ends when the reader of the output has exited. Returns false if a frame had only an error. */
+    private boolean printFrames(Admin admin) throws InterruptedException {
+        boolean successful = true;
         TopSample previous = TopSample.fetchSample(admin, connection);
         for (int index = 0; (frameCount == null || index < frameCount) && !System.out.checkError(); index++) {
             TopSample current = fetchNextSample(admin);
             TopFrame frame = TopFrame.compareSamples(previous, current);
             output.print(frame, () -> String.join("\n", frame.formatLines(Integer.MAX_VALUE)) + "\n");
+            successful &= current.health().cluster().hasResult();
             previous = current;
         }
+        return successful;
     }
 
     private TopSample fetchNextSample(Admin admin) throws InterruptedException {

@@ -1,4 +1,5 @@
 package io.epochlog.cli.cluster;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 
 import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.TopicQueries;
@@ -113,7 +114,8 @@ record TopSample(
                     }
                 });
             } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof RetriableException)) {
+                // Describe on the cluster lists all groups, but does not cover their offsets.
+                if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof GroupAuthorizationException)) {
                     throw e;
                 }
             }

@@ -1,4 +1,5 @@
 package io.epochlog.cli.security;
+import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
 
 import io.epochlog.cli.common.AdminCommand;
 import io.epochlog.cli.common.CommandException;
@@ -50,10 +51,8 @@ public final class UserCommand {
         @Override
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             String password = readPassword();
-            admin.alterUserScramCredentials(List.of(createUpsertion(ScramMechanism.SCRAM_SHA_256, password)))
-                    .all()
-                    .get();
-            admin.alterUserScramCredentials(List.of(createUpsertion(ScramMechanism.SCRAM_SHA_512, password)))
+            // The broker applies one request's changes of a user atomically.
+            admin.alterUserScramCredentials(List.of(createUpsertion(ScramMechanism.SCRAM_SHA_256, password), createUpsertion(ScramMechanism.SCRAM_SHA_512, password)))
                     .all()
                     .get();
             output.print(Map.of("name", name), () -> "Set the password of user " + Table.formatCell(name) + ".");
@@ -105,15 +104,14 @@ public final class UserCommand {
 
         @Override
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
-            // A request may name a user only once.
-            for (ScramCredentialInfo info : admin.describeUserScramCredentials(List.of(name))
+            List<UserScramCredentialAlteration> deletions = admin.describeUserScramCredentials(List.of(name))
                     .description(name)
                     .get()
-                    .credentialInfos()) {
-                admin.alterUserScramCredentials(List.of(new UserScramCredentialDeletion(name, info.mechanism())))
-                        .all()
-                        .get();
-            }
+                    .credentialInfos()
+                    .stream()
+                    .<UserScramCredentialAlteration>map(info -> new UserScramCredentialDeletion(name, info.mechanism()))
+                    .toList();
+            admin.alterUserScramCredentials(deletions).all().get();
             output.print(Map.of("deleted", name), () -> "Deleted user " + Table.formatCell(name) + ".");
         }
     }

@@ -99,6 +99,10 @@ final class TransactionAccessRules {
 
     private static void checkDescribeProducers(
             DescribeProducersRequestData request, AccessCheck<DescribeProducersResponseData> check) {
+        // The response has no records, and an operator searches all topics for a producer's transaction.
+        if (check.getPermissions().isAllowedOnCluster(AclOperation.DESCRIBE)) {
+            return;
+        }
         check.removeDenied(
                 request.topics(),
                 topic -> check.findTopicError(AclOperation.READ, topic.name()),

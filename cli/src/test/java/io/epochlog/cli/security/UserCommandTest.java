@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An open bug: the first request removes the other mechanism's credential, so a failure before the second locks the user out. */
-class OpenPasswordChangeTest {
+/** A request removes the credentials of the mechanisms that it omits, so a failure between two would lock the user out. */
+class UserCommandTest {
     private final List<ScramMechanism> firstRequestMechanisms = new ArrayList<>();
 
     @BeforeEach
@@ -40,7 +40,6 @@ class OpenPasswordChangeTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void setsAllMechanismsInOneRequest() {
         assertThat(firstRequestMechanisms)
                 .containsExactlyInAnyOrder(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512);
