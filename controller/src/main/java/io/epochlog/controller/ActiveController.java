@@ -9,6 +9,7 @@ import io.epochlog.controller.admin.HiddenDataRelease;
 import io.epochlog.controller.admin.ProducerIdBinding;
 import io.epochlog.controller.admin.RecordDeletions;
 import io.epochlog.controller.admin.RemoteOperations;
+import io.epochlog.controller.admin.Revocations;
 import io.epochlog.controller.admin.SecurityOperations;
 import io.epochlog.controller.admin.TopicDeletions;
 import io.epochlog.controller.admin.TopicIdRetirement;
@@ -102,6 +103,7 @@ final class ActiveController {
     private final FeatureUpgrade upgrade;
     private final BarrierTracker barriers;
     private final WriteFencing fencing;
+    private final Revocations revocations;
     private final UnconfirmedBrokers unconfirmedBrokers;
     private final RollbackGuard rollbackGuard;
     private final RetentionTimeSource retentionTime;
@@ -174,6 +176,7 @@ final class ActiveController {
                 metrics, detector::getObservedMs, retentionTime::getTimeOrZeroMs, settings.batchRecordLimit());
         barriers = new BarrierTracker(reports, proposals::retryDeferredStarts);
         fencing = new WriteFencing(reports, exits, runtime.loop()::getMonotonicMs);
+        revocations = new Revocations(reports, exits, committedState, runtime.loop()::getMonotonicMs);
         unconfirmedBrokers = new UnconfirmedBrokers(reports, elections);
         rollbackGuard = new RollbackGuard(reports, detector, elections, settings.batchRecordLimit());
         activationId = runtime.random().nextLong(1, Long.MAX_VALUE);
@@ -299,6 +302,7 @@ final class ActiveController {
     void runTick() {
         detector.runTick();
         firstOffsets.finishOverdueDeletions();
+        revocations.sendDueReplies();
         expiryDurability.notifyWaitingBrokers(committedState.get().getImage());
         barrierTrigger.run();
         drainTrigger.run();
@@ -324,6 +328,7 @@ final class ActiveController {
 
     /** Follows a change of a broker's report. */
     void handleReport() {
+        revocations.sendDueReplies();
         ControllerState state = committedState.get();
         if (!state.getImage().getHistory().isStable()
                 || !state.getPendingDeletions().isEmpty()
@@ -366,7 +371,7 @@ final class ActiveController {
         ControllerReply reply = batch.runAtomically(() -> ChangeOrder.executeRequest(
                 batch, request, origin, () -> fencing.executeRequest(batch, request, operation)));
         ControllerRecord.PutPendingDeletion deletion = WriteFencing.findPendingDeletion(batch.getState(), request);
-        Runnable sendReply = () -> replySender.accept(reply);
+        Runnable sendReply = () -> revocations.sendReply(request, reply, replySender);
         barriers.scheduleReply(
                 batch,
                 request,

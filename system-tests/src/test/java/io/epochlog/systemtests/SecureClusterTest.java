@@ -297,7 +297,9 @@ class SecureClusterTest {
 
             createUser(name, WRONG_PASSWORD);
             assertThat(sendToken(connection, proof).error()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED);
-            producer.send(new ProducerRecord<>(name, "second")).get();
+            assertThatThrownBy(() ->
+                            producer.send(new ProducerRecord<>(name, "second")).get())
+                    .isInstanceOf(ExecutionException.class);
 
             admin.alterUserScramCredentials(List.of(
                             new UserScramCredentialDeletion(name, ScramMechanism.SCRAM_SHA_256),
@@ -310,7 +312,7 @@ class SecureClusterTest {
                     .isInstanceOf(ExecutionException.class);
             producer.close(Duration.ZERO);
         }
-        assertThat(superUser.readTopic(name)).extracting(LogRecord::value).containsExactly("first", "second");
+        assertThat(superUser.readTopic(name)).extracting(LogRecord::value).containsExactly("first");
     }
 
     @Test

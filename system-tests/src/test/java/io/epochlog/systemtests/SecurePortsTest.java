@@ -241,7 +241,7 @@ class SecurePortsTest {
     }
 
     @Test
-    void refusesResumedSessionAfterCertificateExpires() throws Exception {
+    void closesConnectionsAndRefusesResumedSessionsAfterCertificateExpires() throws Exception {
         Map<String, CertificateAuthority> authorities = Map.of(
                 "ca.pem",
                 new CertificateAuthority("short-lived clients"),
@@ -265,7 +265,11 @@ class SecurePortsTest {
         SSLContext peer = createContext(file, "peer-ca.pem");
 
         assertThat(listAcceptances(clientsByProtocol, peer)).containsExactly(true, true, true);
+        Socket openSocket = connectTls(Objects.requireNonNull(clientsByProtocol.get("TLSv1.3")), kafkaPort);
+        assertThat(isAnswered(openSocket, MetadataRequest.Builder.allTopics().build()))
+                .isTrue();
         Thread.sleep(validity);
+        assertThat(isClosedByNode(openSocket)).isTrue();
         assertThat(listAcceptances(clientsByProtocol, peer)).containsExactly(false, false, false);
     }
 

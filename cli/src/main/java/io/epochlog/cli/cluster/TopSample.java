@@ -1,5 +1,4 @@
 package io.epochlog.cli.cluster;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
 
 import io.epochlog.cli.common.ConnectionOptions;
 import io.epochlog.cli.common.TopicQueries;
@@ -28,6 +27,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,8 @@ record TopSample(
                 });
             } catch (ExecutionException e) {
                 // Describe on the cluster lists all groups, but does not cover their offsets.
-                if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof GroupAuthorizationException)) {
+                if (!(e.getCause() instanceof RetriableException
+                        || e.getCause() instanceof GroupAuthorizationException)) {
                     throw e;
                 }
             }

@@ -1,5 +1,4 @@
 package io.epochlog.cli.security;
-import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
 
 import io.epochlog.cli.common.AdminCommand;
 import io.epochlog.cli.common.CommandException;
@@ -14,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
 import org.apache.kafka.clients.admin.UserScramCredentialDeletion;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import picocli.CommandLine.Command;
@@ -52,7 +52,9 @@ public final class UserCommand {
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
             String password = readPassword();
             // The broker applies one request's changes of a user atomically.
-            admin.alterUserScramCredentials(List.of(createUpsertion(ScramMechanism.SCRAM_SHA_256, password), createUpsertion(ScramMechanism.SCRAM_SHA_512, password)))
+            admin.alterUserScramCredentials(List.of(
+                            createUpsertion(ScramMechanism.SCRAM_SHA_256, password),
+                            createUpsertion(ScramMechanism.SCRAM_SHA_512, password)))
                     .all()
                     .get();
             output.print(Map.of("name", name), () -> "Set the password of user " + Table.formatCell(name) + ".");
@@ -104,13 +106,11 @@ public final class UserCommand {
 
         @Override
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
-            List<UserScramCredentialAlteration> deletions = admin.describeUserScramCredentials(List.of(name))
-                    .description(name)
-                    .get()
-                    .credentialInfos()
-                    .stream()
-                    .<UserScramCredentialAlteration>map(info -> new UserScramCredentialDeletion(name, info.mechanism()))
-                    .toList();
+            List<UserScramCredentialAlteration> deletions =
+                    admin.describeUserScramCredentials(List.of(name)).description(name).get().credentialInfos().stream()
+                            .<UserScramCredentialAlteration>map(
+                                    info -> new UserScramCredentialDeletion(name, info.mechanism()))
+                            .toList();
             admin.alterUserScramCredentials(deletions).all().get();
             output.print(Map.of("deleted", name), () -> "Deleted user " + Table.formatCell(name) + ".");
         }

@@ -16,7 +16,6 @@ import org.apache.kafka.common.errors.DisconnectException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request removes the credentials of the mechanisms that it omits, so a failure between two would lock the user out. */
 class UserCommandTest {

@@ -255,8 +255,7 @@ public final class WriteFencing {
     }
 
     private Set<BrokerIncarnation> listInformedMembers(ControllerState state, long changeIndex) {
-        return reports.selectIdentities(
-                report -> report.acceptsImage(state.getImage()) && report.getAppliedIndex() >= changeIndex);
+        return reports.selectInformedBrokers(state.getImage(), changeIndex);
     }
 
     private List<List<BrokerIncarnation>> selectUnfenced(

@@ -44,6 +44,11 @@ public final class BrokerReports {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns the incarnations that have applied {@code image} up to {@code changeIndex} on all their shards. */
+    public Set<BrokerIncarnation> selectInformedBrokers(MetadataImage image, long changeIndex) {
+        return selectIdentities(report -> report.acceptsImage(image) && report.getAppliedIndex() >= changeIndex);
+    }
+
     /** Returns the matching reports by broker ID. */
     public NavigableMap<Integer, MetadataReport> selectReports(Predicate<MetadataReport> condition) {
         return selectBrokerReports((_, report) -> condition.test(report));

@@ -3,21 +3,22 @@ package io.epochlog.kafka.sasl;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.MetadataUpdate;
 import io.epochlog.metadata.SecurityImage;
+import io.epochlog.metadata.security.ScramVerifier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Distinguishes a user from a later one with the same name, which the metadata does not. It has an entry for each existing
- * user that has authenticated. Confined to the state thread.
+ * Distinguishes the connections that authenticated before a user's deletion or password change from later ones. It has an entry for each
+ * existing user that has authenticated. Confined to the state thread.
  */
 public final class UserAccounts {
     private final Map<String, Account> accountsByName = new HashMap<>();
 
-    /** One user, until its deletion. Thread-safe. */
+    /** One user, until one of its credentials is removed or replaced. Thread-safe. */
     public static final class Account {
         private final String userName;
-        private volatile boolean deleted;
+        private volatile boolean revoked;
 
         private Account(String userName) {
             this.userName = userName;
@@ -27,8 +28,8 @@ public final class UserAccounts {
             return userName;
         }
 
-        public boolean isDeleted() {
-            return deleted;
+        public boolean isRevoked() {
+            return revoked;
         }
     }
 
@@ -36,7 +37,7 @@ public final class UserAccounts {
         return accountsByName.computeIfAbsent(userName, Account::new);
     }
 
-    /** A snapshot does not show whether a user was changed or recreated, so then every change counts as a deletion. */
+    /** A snapshot begins with {@code SetClusterId}, and omits deleted users. */
     public void handleMetadata(MetadataUpdate update) {
         SecurityImage previous = update.previousImage().getSecurity();
         SecurityImage current = update.image().getSecurity();
@@ -44,21 +45,24 @@ public final class UserAccounts {
             return;
         }
         for (MetadataRecord record : update.records()) {
-            if (record instanceof MetadataRecord.PutUser user
-                    && user.verifiers().isEmpty()) {
-                deleteAccount(user.userName());
+            if (record instanceof MetadataRecord.PutUser user) {
+                revokeIfChanged(user.userName(), previous, user.verifiers());
             } else if (record instanceof MetadataRecord.SetClusterId) {
-                List.copyOf(accountsByName.keySet()).stream()
-                        .filter(name -> !previous.getVerifiers(name).equals(current.getVerifiers(name)))
-                        .forEach(this::deleteAccount);
+                List.copyOf(accountsByName.keySet())
+                        .forEach(name -> revokeIfChanged(name, previous, current.getVerifiers(name)));
             }
         }
     }
 
-    private void deleteAccount(String userName) {
-        Account account = accountsByName.remove(userName);
+    /** An account without previous verifiers is a bootstrap user's, whose password any stored verifier replaces. */
+    private void revokeIfChanged(String userName, SecurityImage previous, Map<String, ScramVerifier> verifiers) {
+        Map<String, ScramVerifier> previousVerifiers = previous.getVerifiers(userName);
+        boolean retained = previousVerifiers.isEmpty()
+                ? verifiers.isEmpty()
+                : verifiers.entrySet().containsAll(previousVerifiers.entrySet());
+        Account account = retained ? null : accountsByName.remove(userName);
         if (account != null) {
-            account.deleted = true;
+            account.revoked = true;
         }
     }
 }

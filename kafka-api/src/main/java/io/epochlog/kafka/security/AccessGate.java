@@ -86,7 +86,7 @@ public final class AccessGate {
     /** Returns null unless the client is authenticated as an existing user. Called on the state thread. */
     public @Nullable TopicGrants findGrants(Session session) {
         Authentication authentication = session.getAuthentication();
-        if (authentication.isRawTokenExpected() || authentication.isUserDeleted()) {
+        if (authentication.isRawTokenExpected() || authentication.isCredentialRevoked()) {
             return null;
         }
         TopicGrants grants = authentication.findGrants();
@@ -119,8 +119,9 @@ public final class AccessGate {
             return createRejection("apiKey=" + header.requestApiKey()
                     + " was sent before authentication; check the client's security.protocol");
         }
-        if (session.getAuthentication().isUserDeleted()) {
-            return createRejection("user=" + session.getAuthentication().findSaslUserName() + " was deleted");
+        if (session.getAuthentication().isCredentialRevoked()) {
+            return createRejection("user=" + session.getAuthentication().findSaslUserName()
+                    + " was deleted, or its password has changed");
         }
         if (settings.superUsers().contains(principal)) {
             return guardDelayedRequest(header, image, _ -> true, decoder.decodeBody(header, body));
@@ -220,7 +221,7 @@ public final class AccessGate {
     boolean closeIfRevoked(Exchange exchange, SecurityImage checkedSecurity, Predicate<MetadataImage> recheck) {
         MetadataImage image = context.getImage();
         if (image.getSecurity().equals(checkedSecurity)
-                || (!exchange.getSession().getAuthentication().isUserDeleted() && recheck.test(image))) {
+                || (!exchange.getSession().getAuthentication().isCredentialRevoked() && recheck.test(image))) {
             return false;
         }
 

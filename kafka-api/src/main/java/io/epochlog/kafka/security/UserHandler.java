@@ -189,7 +189,7 @@ public final class UserHandler {
         return null;
     }
 
-    /** Replacing a credential changes the password, so the credentials that still accept the old one are removed. */
+    /** Replacing a credential changes the password, so all credentials that accept the old one are removed, a bootstrap user's included. */
     private ControllerRequest.AlterUser createAlteration(String userName, UserChange change) {
         Map<String, ScramVerifier> verifiers = new TreeMap<>();
         for (ScramCredentialUpsertion upsertion : change.upsertions()) {
@@ -199,16 +199,16 @@ public final class UserHandler {
                     ScramKeys.createVerifier(
                             mechanism, upsertion.salt(), upsertion.saltedPassword(), upsertion.iterations()));
         }
-        Set<String> storedMechanisms =
-                context.getImage().getSecurity().getVerifiers(userName).keySet();
+        Set<String> currentMechanisms = context.settings()
+                .security()
+                .findVerifiers(context.getImage(), userName)
+                .keySet();
         return new ControllerRequest.AlterUser(
                 userName,
                 verifiers,
-                Collections.disjoint(storedMechanisms, verifiers.keySet())
+                Collections.disjoint(currentMechanisms, verifiers.keySet())
                         ? listRemovedMechanisms(change)
-                        : storedMechanisms.stream()
-                                .filter(name -> !verifiers.containsKey(name))
-                                .toList());
+                        : currentMechanisms.stream().sorted().toList());
     }
 
     private static List<String> listRemovedMechanisms(UserChange change) {

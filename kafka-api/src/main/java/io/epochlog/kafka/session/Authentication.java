@@ -57,10 +57,10 @@ public final class Authentication {
         return account == null ? null : account.getUserName();
     }
 
-    /** Stays true if a user of the same name is created later. */
-    public boolean isUserDeleted() {
+    /** Returns whether the user was deleted, or its password changed, since the authentication. */
+    public boolean isCredentialRevoked() {
         UserAccounts.Account account = saslAccount;
-        return account != null && account.isDeleted();
+        return account != null && account.isRevoked();
     }
 
     /** After SaslHandshake version 0, frames are SASL tokens without a request header. */

@@ -135,6 +135,35 @@ class SaslTest {
         assertThat(authenticatePlain("\0alice\0new")).isEqualTo(Errors.NONE);
     }
 
+    /** The bootstrap user has no stored credential before the change. */
+    @ParameterizedTest
+    @ValueSource(strings = {"alice", "admin"})
+    void passwordChangeEndsOnlyEarlierConnections(String userName) {
+        putUser("alice", SecuritySettings.createVerifiers(PASSWORD));
+        TestClient earlierClient = connectUser(userName, PASSWORD);
+
+        putUser(userName, SecuritySettings.createVerifiers("new"));
+        TestClient laterClient = connectUser(userName, "new");
+        putUser("bob", SecuritySettings.createVerifiers("other"));
+
+        earlierClient.sendRequest(Requests.createMetadata());
+        laterClient.sendRequest(Requests.createMetadata());
+        assertThat(earlierClient.awaitResponse()).isFalse();
+        assertThat(laterClient.awaitResponse()).isTrue();
+    }
+
+    @Test
+    void addedMechanismKeepsConnections() {
+        Map<String, ScramVerifier> verifiers = SecuritySettings.createVerifiers("secret");
+        putUser("alice", Map.of(SCRAM, verifiers.get(SCRAM)));
+        TestClient client = connectUser("alice", "secret");
+
+        putUser("alice", verifiers);
+
+        client.sendRequest(Requests.createMetadata());
+        assertThat(client.awaitResponse()).isTrue();
+    }
+
     @Test
     void refusesOldPasswordInDialogThatBeganBeforeChange() throws Exception {
         TestClient oldPlain = beginDialog("PLAIN", 1);
@@ -184,7 +213,7 @@ class SaslTest {
                 .isEqualTo(Errors.NONE);
 
         assertThat(cluster.controller.requests.toString())
-                .contains("removedMechanisms=" + (replacing ? List.of(SCRAM) : List.of()));
+                .contains("removedMechanisms=" + (replacing ? List.of(SCRAM, "SCRAM-SHA-512") : List.of()));
     }
 
     @Test
@@ -277,6 +306,14 @@ class SaslTest {
                 .results()
                 .getFirst()
                 .errorCode());
+    }
+
+    private TestClient connectUser(String userName, String password) {
+        TestClient client = beginDialog("PLAIN", 1);
+        assertThat(sendToken(client, ScramFormatter.toBytes("\0" + userName + "\0" + password))
+                        .errorCode())
+                .isZero();
+        return client;
     }
 
     private Errors authenticatePlain(String token) {

@@ -75,7 +75,7 @@ public sealed interface ControllerRequest {
         }
     }
 
-    /** Sets and removes a user's verifiers, by SASL mechanism name. Other mechanisms keep theirs. */
+    /** Removes and then sets a user's verifiers, by SASL mechanism name. Other mechanisms keep theirs. A password change names the replaced ones as removed. */
     @WireTag(31)
     record AlterUser(String userName, Map<String, ScramVerifier> verifiers, List<String> removedMechanisms)
             implements ControllerRequest {}

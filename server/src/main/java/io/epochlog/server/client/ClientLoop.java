@@ -252,6 +252,7 @@ final class ClientLoop {
     private void closeExpiredSockets() {
         enforceBufferLimit();
         long nowMs = loop.getMonotonicMs();
+        long wallClockMs = loop.getWallClockMs();
         for (ClientSocket socket : List.copyOf(sockets)) {
             if (socket.computeTransferAgeMs(nowMs) > limits.transferTimeoutMs()) {
                 rejectSocket(
@@ -262,6 +263,8 @@ final class ClientLoop {
                 rejectSocket(
                         socket,
                         "it has not authenticated within client.transfer.timeout.ms=" + limits.transferTimeoutMs());
+            } else if (socket.hasCertificateExpired(wallClockMs)) {
+                rejectSocket(socket, "its certificate, or that of an issuer, has expired");
             } else if (socket.hasOutputExpired(nowMs)) {
                 rejectSocket(socket, "its host has acknowledged no packet for " + ConnectionExpiry.TIMEOUT_MS + " ms");
             } else if (socket.computeIdleMs(nowMs) > limits.idleTimeoutMs()) {

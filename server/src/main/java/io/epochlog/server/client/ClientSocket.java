@@ -85,6 +85,10 @@ final class ClientSocket implements SocketIo.Listener {
 
     private long sampleChangeMs;
     private long connectedMs;
+
+    /** By the wall clock. */
+    private long certificateExpiryMs = Long.MAX_VALUE;
+
     private boolean authenticated;
     private boolean awaitingFirstRequest = true;
     private boolean reading = true;
@@ -126,6 +130,7 @@ final class ClientSocket implements SocketIo.Listener {
                 .sum();
         encryptedBytes = previous.encryptedBytes;
         outputPending = previous.outputPending;
+        certificateExpiryMs = previous.certificateExpiryMs;
         prefixRejected = previous.prefixRejected;
         awaitingFirstRequest = false;
         // An admission was the previous shard's memory.
@@ -342,6 +347,10 @@ final class ClientSocket implements SocketIo.Listener {
         return authenticated || link.getSession().isAuthenticated() ? 0 : nowMs - connectedMs;
     }
 
+    boolean hasCertificateExpired(long wallClockMs) {
+        return wallClockMs > certificateExpiryMs;
+    }
+
     /** See {@link ConnectionExpiry}. A connection that becomes idle costs one system call. */
     boolean hasOutputExpired(long nowMs) {
         if (!outputPending || !channel.isOpen() || nowMs - inputProgressMs < ConnectionExpiry.TIMEOUT_MS) {
@@ -408,7 +417,11 @@ final class ClientSocket implements SocketIo.Listener {
     /** Input reaches this handler only after the TLS handshake, so the certificate is verified by then. */
     private void updateAuthentication() {
         if (awaitingFirstRequest) {
-            link.setCertificateSubject(TlsContext.findRemoteSubject(channel));
+            // The clock is read first, so a certificate that expires meanwhile yields no subject or an expiry.
+            long nowMs = loop.getWallClockMs();
+            String subject = TlsContext.findRemoteSubject(channel);
+            link.setCertificateSubject(subject);
+            certificateExpiryMs = subject == null ? Long.MAX_VALUE : TlsContext.findRemoteExpiryMs(channel, nowMs);
         }
         authenticated = link.getSession().isAuthenticated();
         if (authenticated) {

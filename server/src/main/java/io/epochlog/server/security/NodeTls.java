@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
  * unless a certificate has a key that only the JDK negotiates, or {@code client.tls.provider} selects that (journal/security.md).
  *
  * @param contextsByListener has the listeners with TLS
- * @param certificateExpiry when the first certificate that this node presents expires; {@code Instant.MAX} without TLS
+ * @param firstExpiry among the certificates that this node presents or trusts
  */
-record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByListener, Instant certificateExpiry) {
+record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByListener, Expiry firstExpiry) {
     private static final String TLS_1_2 = "TLSv1.2";
     private static final String TLS_1_3 = "TLSv1.3";
     /** Only authenticated encryption with forward secrecy. */
@@ -60,6 +60,12 @@ record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByList
 
     private static final int MAX_BORINGSSL_CURVE_BITS = 384;
 
+    /** When a certificate in {@code file} expires. */
+    record Expiry(Instant time, String file) {
+        static final Expiry NEVER = new Expiry(Instant.MAX, "none");
+        static final Comparator<Expiry> TIME_ORDER = Comparator.comparing(Expiry::time);
+    }
+
     static {
         // As BoringSSL does. A connection keeps the principal of its first handshake.
         System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
@@ -70,17 +76,19 @@ record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByList
         SecurityFiles files = new SecurityFiles(config);
         PeerTls peerTls = config.getValue(PEER_CERTIFICATE_FILE).isPresent() ? loadPeerTls(files) : null;
         if (!config.isBroker()) {
-            return new NodeTls(peerTls, Map.of(), findExpiry(files, List.of(PEER_CERTIFICATE_FILE)));
+            return new NodeTls(peerTls, Map.of(), findExpiry(files, List.of(PEER_CERTIFICATE_FILE, PEER_CA_FILE)));
         }
         Map<String, TlsContext> contextsByListener = new HashMap<>();
-        List<Instant> expiries = config.mapListeners((name, listener) -> {
+        List<Expiry> expiries = config.mapListeners((name, listener) -> {
             SecurityFiles listenerFiles = new SecurityFiles(listener);
             if (listener.getValue(CLIENT_CERTIFICATE_FILE).isPresent()) {
                 contextsByListener.put(name, loadClientTls(listenerFiles));
             }
-            return findExpiry(listenerFiles, List.of(PEER_CERTIFICATE_FILE, CLIENT_CERTIFICATE_FILE));
+            return findExpiry(
+                    listenerFiles,
+                    List.of(PEER_CERTIFICATE_FILE, PEER_CA_FILE, CLIENT_CERTIFICATE_FILE, CLIENT_CA_FILE));
         });
-        return new NodeTls(peerTls, contextsByListener, Collections.min(expiries));
+        return new NodeTls(peerTls, contextsByListener, Collections.min(expiries, Expiry.TIME_ORDER));
     }
 
     /** Returns a hash of the files that {@link #load} reads. */
@@ -101,13 +109,15 @@ record NodeTls(@Nullable PeerTls peerTls, Map<String, TlsContext> contextsByList
         return contexts;
     }
 
-    private static Instant findExpiry(SecurityFiles files, List<Setting<Optional<Path>>> chainFiles) {
-        return chainFiles.stream()
+    private static Expiry findExpiry(SecurityFiles files, List<Setting<Optional<Path>>> certificateFiles) {
+        return certificateFiles.stream()
                 .filter(file -> files.config().getValue(file).isPresent())
-                .flatMap(file -> files.readCertificates(file).stream())
-                .map(certificate -> certificate.getNotAfter().toInstant())
-                .min(Comparator.naturalOrder())
-                .orElse(Instant.MAX);
+                .flatMap(file -> files.readCertificates(file).stream()
+                        .map(certificate -> new Expiry(
+                                certificate.getNotAfter().toInstant(),
+                                files.getPath(file).toString())))
+                .min(Expiry.TIME_ORDER)
+                .orElse(Expiry.NEVER);
     }
 
     private static PeerTls loadPeerTls(SecurityFiles files) {

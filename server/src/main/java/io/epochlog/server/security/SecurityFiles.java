@@ -112,13 +112,14 @@ record SecurityFiles(NodeConfig config) {
         return password;
     }
 
-    /** Returns a hash of the files of those {@code settings} that are set. */
+    /** Returns a hash of the content and the permissions of the files of those {@code settings} that are set. */
     String hashFiles(List<Setting<Optional<Path>>> settings) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             settings.stream()
                     .filter(setting -> config.getValue(setting).isPresent())
-                    .forEach(setting -> digest.update((readText(setting) + '\0').getBytes(StandardCharsets.UTF_8)));
+                    .forEach(setting -> digest.update(
+                            (readText(setting) + '\0' + isReadableByAll(setting)).getBytes(StandardCharsets.UTF_8)));
             return HexFormat.of().formatHex(digest.digest());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
@@ -131,14 +132,18 @@ record SecurityFiles(NodeConfig config) {
 
     private String readSecret(Setting<Optional<Path>> setting) {
         String text = readText(setting);
+        if (isReadableByAll(setting)) {
+            throw createError(setting, "is readable by all users; restrict it with: chmod o-r");
+        }
+        return text;
+    }
+
+    private boolean isReadableByAll(Setting<Optional<Path>> setting) {
         try {
-            if (Files.getPosixFilePermissions(getPath(setting)).contains(PosixFilePermission.OTHERS_READ)) {
-                throw createError(setting, "is readable by all users; restrict it with: chmod o-r");
-            }
+            return Files.getPosixFilePermissions(getPath(setting)).contains(PosixFilePermission.OTHERS_READ);
         } catch (IOException failure) {
             throw createError(setting, "cannot be read: " + failure.getClass().getSimpleName());
         }
-        return text;
     }
 
     private String readText(Setting<Optional<Path>> setting) {
@@ -153,7 +158,7 @@ record SecurityFiles(NodeConfig config) {
         }
     }
 
-    private Path getPath(Setting<Optional<Path>> setting) {
+    Path getPath(Setting<Optional<Path>> setting) {
         return config.resolvePath(config.getValue(setting).orElseThrow());
     }
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,26 @@ public final class TlsContext {
                 .orElse(null);
     }
 
+    /**
+     * Returns the next expiry after {@code nowMs} in the other side's chain or of the authority that issued it, in milliseconds since
+     * the epoch, or {@link Long#MAX_VALUE} if it has sent no certificate.
+     */
+    public static long findRemoteExpiryMs(Channel channel, long nowMs) {
+        List<X509Certificate> chain = listRemoteCertificates(channel);
+        if (chain.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        Stream<X509Certificate> issuers = channel.attr(AUTHORITIES).get().stream()
+                .filter(authority -> authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()));
+        return Stream.concat(chain.stream(), issuers)
+                .mapToLong(certificate -> certificate.getNotAfter().getTime())
+                .filter(expiryMs -> expiryMs >= nowMs)
+                .min()
+                .orElse(nowMs);
+    }
+
     /** Returns what to log if {@code cause} is an error in the TLS stream, and null otherwise. */
     public static @Nullable String describeFailure(Throwable cause) {
         Throwable failure = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
@@ -90,14 +111,11 @@ public final class TlsContext {
     }
 
     static Optional<X509Certificate> findRemoteCertificate(Channel channel) {
-        SslHandler handler = channel.pipeline().get(SslHandler.class);
-        if (handler == null) {
+        X509Certificate[] chain = listRemoteCertificates(channel).toArray(X509Certificate[]::new);
+        if (chain.length == 0) {
             return Optional.empty();
         }
         try {
-            X509Certificate[] chain = Stream.of(handler.engine().getSession().getPeerCertificates())
-                    .map(X509Certificate.class::cast)
-                    .toArray(X509Certificate[]::new);
             // A resumed session skips verification. A chain with an expired certificate can still be valid without it.
             Instant now = Instant.now();
             if (Stream.of(chain)
@@ -108,6 +126,19 @@ public final class TlsContext {
             return Optional.of(chain[0]);
         } catch (IOException | GeneralSecurityException _) {
             return Optional.empty();
+        }
+    }
+
+    private static List<X509Certificate> listRemoteCertificates(Channel channel) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        try {
+            return handler == null
+                    ? List.of()
+                    : Stream.of(handler.engine().getSession().getPeerCertificates())
+                            .map(X509Certificate.class::cast)
+                            .toList();
+        } catch (SSLPeerUnverifiedException _) {
+            return List.of();
         }
     }
 

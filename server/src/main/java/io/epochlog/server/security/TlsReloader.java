@@ -21,7 +21,7 @@ public final class TlsReloader {
     private final NodeConfig config;
     private final NodeTls tls;
     private String loadedHash;
-    private volatile Instant certificateExpiry;
+    private volatile NodeTls.Expiry firstExpiry;
     private volatile @Nullable String failure;
 
     TlsReloader(NodeConfig config) {
@@ -29,30 +29,31 @@ public final class TlsReloader {
         // The hash precedes the load, so that a change between them causes a reload.
         loadedHash = NodeTls.hashFiles(config);
         tls = NodeTls.load(config);
-        certificateExpiry = tls.certificateExpiry();
+        firstExpiry = tls.firstExpiry();
     }
 
     NodeTls getTls() {
         return tls;
     }
 
-    /** Returns when the first certificate that this node presents expires; {@code Instant.MAX} without TLS. */
+    /** Returns when the first certificate that this node presents or trusts expires; {@code Instant.MAX} without TLS. */
     public Instant getCertificateExpiry() {
-        return certificateExpiry;
+        return firstExpiry.time();
     }
 
     public void start(Metrics metrics, NodeRuntime.ThreadSource threads) {
         registerGauge(
                 metrics,
                 "certificate_expiry_timestamp_seconds",
-                "When the first certificate that this node presents expires; in the far future without TLS.",
-                () -> certificateExpiry.getEpochSecond());
+                "When the first certificate that this node presents or trusts expires; in the far future without TLS.",
+                () -> getCertificateExpiry().getEpochSecond());
         registerGauge(
                 metrics,
                 "certificate_reload_failing",
                 "1 while the TLS files are invalid, and the previous ones stay in use.",
                 () -> failure == null ? 0 : 1);
         if (!tls.listContexts().isEmpty()) {
+            logExpiry("Loaded");
             EventLoop loop = threads.startBackgroundLoop("tls-reloader");
             loop.execute(() -> loop.repeatEveryMs(INTERVAL_MS, this::reloadChangedFiles));
         }
@@ -70,7 +71,7 @@ public final class TlsReloader {
             if (!hash.equals(loadedHash)) {
                 adoptCredentials(NodeTls.load(config));
                 loadedHash = hash;
-                LOGGER.info("Reloaded the TLS files: certificateExpiry={}", certificateExpiry);
+                logExpiry("Reloaded");
             }
             failure = null;
         } catch (RuntimeException e) {
@@ -89,7 +90,12 @@ public final class TlsReloader {
         for (int index = 0; index < contexts.size(); index++) {
             contexts.get(index).adoptCredentials(loadedContexts.get(index));
         }
-        certificateExpiry = loaded.certificateExpiry();
+        firstExpiry = loaded.firstExpiry();
+    }
+
+    private void logExpiry(String action) {
+        LOGGER.info(
+                "{} the TLS files: certificateExpiry={} in file={}", action, firstExpiry.time(), firstExpiry.file());
     }
 
     /** The scraping thread reads the gauge, so it is also present during recovery or a stall. */

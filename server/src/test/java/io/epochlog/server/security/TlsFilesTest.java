@@ -14,7 +14,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -119,6 +121,33 @@ class TlsFilesTest {
 
         assertThat(security.reloader().findFailure()).isNull();
         assertThat(security.reloader().getCertificateExpiry()).isBefore(expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"peer-ca", "client-ca"})
+    void reportsExpiryOfAuthority(String authority) throws Exception {
+        createAllFiles(P_256);
+        createCertificate("further-ca", P_256, "-days 1");
+        Files.write(
+                directory.resolve(authority + ".pem"),
+                Files.readAllBytes(directory.resolve("further-ca.pem")),
+                StandardOpenOption.APPEND);
+
+        NodeTls.Expiry expiry = NodeTls.load(createConfig("broker")).firstExpiry();
+
+        assertThat(expiry.time()).isBefore(Instant.now().plus(Duration.ofDays(2)));
+        assertThat(expiry.file()).endsWith(authority + ".pem");
+    }
+
+    @Test
+    void reportsKeyThatBecomesReadableByAll() throws Exception {
+        createAllFiles(P_256);
+        TlsReloader reloader = loadSecurity().reloader();
+
+        Files.setPosixFilePermissions(directory.resolve("broker.key"), PosixFilePermissions.fromString("rw-r--r--"));
+        reloader.reloadChangedFiles();
+
+        assertThat(reloader.findFailure()).contains("readable by all users");
     }
 
     private Optional<String> connectClient(NodeSecurity security) throws IOException {
