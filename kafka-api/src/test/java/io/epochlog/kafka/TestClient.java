@@ -59,6 +59,9 @@ public class TestClient extends InProcessConnection {
     /** Those of the latest response. */
     public @Nullable List<byte[]> sharedBlocks;
 
+    /** Stands for {@link #admitPrincipal}. */
+    public Predicate<String> principalAdmission = _ -> true;
+
     public BooleanSupplier inputPending = () -> false;
     public boolean discardsResponses;
     public boolean outputStalled;
@@ -215,6 +218,11 @@ public class TestClient extends InProcessConnection {
     @Override
     public @Nullable String getCertificateSubject() {
         return certificateSubject;
+    }
+
+    @Override
+    public boolean admitPrincipal(String principal) {
+        return principalAdmission.test(principal);
     }
 
     @Override

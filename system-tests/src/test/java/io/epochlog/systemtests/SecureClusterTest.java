@@ -269,7 +269,7 @@ class SecureClusterTest {
     }
 
     @Test
-    void passwordChangeEndsHandshakesAndRecreationEndsConnections() throws Exception {
+    void passwordChangeAndRecreationEndHandshakesAndConnections() throws Exception {
         String name = superUser.createTopic("recreated", 1);
         createUser(name);
         allowAll(name);

@@ -22,6 +22,11 @@ public interface ClientConnection extends Prefetchable {
         return null;
     }
 
+    /** Counts the connection for {@code principal} in place of an earlier one. Returns false if that has its share of the connections. */
+    default boolean admitPrincipal(String principal) {
+        return true;
+    }
+
     /**
      * Returns by how much the client can have considered the connection established before the broker did. That is 0 unless the
      * handshake's last packet was lost or delayed for longer than a second, which is below any request timeout.

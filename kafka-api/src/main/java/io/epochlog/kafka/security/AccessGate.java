@@ -86,7 +86,9 @@ public final class AccessGate {
     /** Returns null unless the client is authenticated as an existing user. Called on the state thread. */
     public @Nullable TopicGrants findGrants(Session session) {
         Authentication authentication = session.getAuthentication();
-        if (authentication.isRawTokenExpected() || authentication.isCredentialRevoked()) {
+        if (!authentication.isAdmitted()
+                || authentication.isRawTokenExpected()
+                || authentication.isCredentialRevoked()) {
             return null;
         }
         TopicGrants grants = authentication.findGrants();
@@ -109,6 +111,21 @@ public final class AccessGate {
 
     /** Returns the task that handles what the client may do of the request, and refuses the rest. */
     public Consumer<Exchange> decodeAuthorized(
+            Session session, RequestHeaderData header, ByteBuffer body, RequestDecoder decoder) {
+        Consumer<Exchange> handler = decodeForPrincipal(session, header, body, decoder);
+        // Refusing at the first request, and not during the authentication, makes every client retry.
+        return session.getAuthentication().isAdmitted()
+                ? handler
+                : exchange -> {
+                    if (session.getAuthentication().tryAdmitPrincipal()) {
+                        handler.accept(exchange);
+                    } else {
+                        session.closeConnection();
+                    }
+                };
+    }
+
+    private Consumer<Exchange> decodeForPrincipal(
             Session session, RequestHeaderData header, ByteBuffer body, RequestDecoder decoder) {
         if (AccessRules.isOpen(header.requestApiKey())) {
             return decoder.decodeBody(header, body);

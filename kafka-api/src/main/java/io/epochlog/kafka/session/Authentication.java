@@ -15,6 +15,7 @@ public final class Authentication {
     private final ClientListener listener;
     private volatile UserAccounts.@Nullable Account saslAccount;
     private volatile boolean rawTokenExpected;
+    private volatile boolean admitted;
     private @Nullable SaslDialog dialog;
     private @Nullable TopicGrants grants;
     private long verifiedProducerId = -1;
@@ -33,6 +34,7 @@ public final class Authentication {
     Authentication createCopy(ClientConnection newConnection) {
         Authentication copy = new Authentication(newConnection, listener);
         copy.saslAccount = saslAccount;
+        copy.admitted = admitted;
         return copy;
     }
 
@@ -46,6 +48,20 @@ public final class Authentication {
         String userName = findSaslUserName();
         String name = userName != null ? userName : connection.getCertificateSubject();
         return name == null ? null : Acl.USER_PREFIX + name;
+    }
+
+    /** Returns whether the connection counts towards the share of its current principal. */
+    public boolean isAdmitted() {
+        return admitted;
+    }
+
+    /** Returns false if the connection must be closed; see {@link ClientConnection#admitPrincipal}. */
+    public boolean tryAdmitPrincipal() {
+        String principal = findPrincipal();
+        if (principal != null && !admitted) {
+            admitted = connection.admitPrincipal(principal);
+        }
+        return principal == null || admitted;
     }
 
     boolean hasPrincipal() {
@@ -106,6 +122,7 @@ public final class Authentication {
     public void completeDialog(UserAccounts.Account account) {
         dialog = null;
         rawTokenExpected = false;
+        admitted = false;
         saslAccount = account;
         grants = null;
         verifiedProducerId = -1;

@@ -153,6 +153,24 @@ class SaslTest {
     }
 
     @Test
+    void closesConnectionBeyondShareOfItsUserBeforeItsFirstRequest() {
+        TestClient client = cluster.connectClient(1);
+        List<String> principals = new ArrayList<>();
+        client.certificateSubject = "CN=host";
+        client.principalAdmission = principal -> principals.add(principal) && !principal.equals("User:admin");
+        client.callApi(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+        assertThat(sendToken(client, ScramFormatter.toBytes("\0admin\0" + PASSWORD))
+                        .errorCode())
+                .isZero();
+
+        client.sendInPlace(
+                Requests.createProduce(cluster.createTopic("events", 1), 0, Requests.createBatch(0, 1, 10)), 12);
+
+        assertThat(client.awaitResponse()).isFalse();
+        assertThat(principals).containsExactly("User:CN=host", "User:admin");
+    }
+
+    @Test
     void addedMechanismKeepsConnections() {
         Map<String, ScramVerifier> verifiers = SecuritySettings.createVerifiers("secret");
         putUser("alice", Map.of(SCRAM, verifiers.get(SCRAM)));

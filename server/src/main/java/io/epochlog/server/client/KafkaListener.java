@@ -34,6 +34,7 @@ public final class KafkaListener {
 
     private final IoLoop stateLoop;
     private final ClientLimits limits;
+    private final ConnectionShares shares;
 
     private final Function<ClientConnection, ClientSession> sessionFactory;
     private final List<ClientLoop> clientLoops = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class KafkaListener {
         }
         acceptingLoopCount = Math.max(1, networkLoops.size());
         this.limits = limits;
+        shares = new ConnectionShares(limits.maxConnections());
 
         this.sessionFactory = sessionFactory;
         rejections = metrics.createCounter(
@@ -146,7 +148,13 @@ public final class KafkaListener {
             tls.addHandler(channel, clientLoop.getLoop());
         }
         SessionLink link = new SessionLink(
-                clientLoop, channel, listener, address.getAddress(), this::findClientLoop, closedLink -> {
+                clientLoop,
+                channel,
+                listener,
+                address.getAddress(),
+                this::findClientLoop,
+                this::admitPrincipal,
+                closedLink -> {
                     removeLink(closedLink);
                     onClose.run();
                 });
@@ -170,6 +178,25 @@ public final class KafkaListener {
     private void removeLink(SessionLink link) {
         connectionCount--;
         unauthenticatedLinks.remove(link);
+        shares.removeLink(link);
+    }
+
+    /** As at the limit itself, a connection beyond its principal's share can replace an idle one. */
+    private boolean admitPrincipal(SessionLink link, String principal) {
+        shares.removeLink(link);
+        if (shares.isShareExhausted(principal) && !idleConnectionEvictor.getAsBoolean()) {
+            rejections.increment();
+            log.logWarning(
+                    "Refusing the connection from %s: principal=%s has connectionCount=%d, and the rest of client.max.connections=%d is in use or reserved for other principals"
+                            .formatted(
+                                    link.getClientAddress().getHostAddress(),
+                                    principal,
+                                    shares.getConnectionCount(principal),
+                                    limits.maxConnections()));
+            return false;
+        }
+        shares.addLink(link, principal);
+        return true;
     }
 
     /** The evicted connection closes a moment later, on its own loop, and counts until then. */

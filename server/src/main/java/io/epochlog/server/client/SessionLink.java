@@ -11,8 +11,10 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class SessionLink implements ClientConnection {
     private final ClientListener listener;
     private final InetAddress clientAddress;
     private final Function<EventLoop, ClientLoop> shardFinder;
+    private final Predicate<String> principalAdmission;
     private final Runnable closeHandler;
 
     /** The loop that accepted the connection and runs {@code closeHandler}, or null before the first move from it. */
@@ -46,6 +49,7 @@ final class SessionLink implements ClientConnection {
             ClientListener listener,
             InetAddress clientAddress,
             Function<EventLoop, ClientLoop> shardFinder,
+            BiPredicate<SessionLink, String> principalAdmission,
             Consumer<SessionLink> closeHandler) {
 
         this.clientLoop = clientLoop;
@@ -53,6 +57,7 @@ final class SessionLink implements ClientConnection {
         this.clientAddress = clientAddress;
         this.shardFinder = shardFinder;
         acceptingLoop = null;
+        this.principalAdmission = principal -> principalAdmission.test(this, principal);
         this.closeHandler = () -> closeHandler.accept(this);
         maxHandshakeMs = ConnectionExpiry.readMaxHandshakeMs(channel);
         socket = new ClientSocket(clientLoop, channel, this);
@@ -63,6 +68,7 @@ final class SessionLink implements ClientConnection {
         listener = previous.listener;
         clientAddress = previous.clientAddress;
         shardFinder = previous.shardFinder;
+        principalAdmission = previous.principalAdmission;
         closeHandler = previous.closeHandler;
         acceptingLoop = Objects.requireNonNullElse(previous.acceptingLoop, previous.clientLoop.getLoop());
         certificateSubject = previous.certificateSubject;
@@ -90,6 +96,13 @@ final class SessionLink implements ClientConnection {
     @Override
     public @Nullable String getCertificateSubject() {
         return certificateSubject;
+    }
+
+    /** A connection that has left the accepting loop already counts for an earlier principal. */
+    @Override
+    public boolean admitPrincipal(String principal) {
+        return (acceptingLoop != null && !acceptingLoop.equals(clientLoop.getLoop()))
+                || principalAdmission.test(principal);
     }
 
     @Override

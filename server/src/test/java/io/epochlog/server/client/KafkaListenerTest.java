@@ -94,6 +94,22 @@ class KafkaListenerTest {
     }
 
     @Test
+    void principalLeavesConnectionsForOthers() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        for (int count = 0; count < 97; count++) {
+            assertThat(connectPrincipal("User:first")).isTrue();
+        }
+        assertThat(connectPrincipal("User:first")).isFalse();
+        assertThat(connectPrincipal("User:second")).isTrue();
+
+        for (Socket socket : List.of(sockets.get(0), sockets.get(1))) {
+            socket.close();
+            assertThat(takeNext(events)).isEqualTo("closed");
+        }
+        assertThat(connectPrincipal("User:first")).isTrue();
+    }
+
+    @Test
     void refusesShardsWhoseConnectionsCannotMove() {
         Assumptions.assumeTrue(Transport.IO_URING.isAvailable());
         List<IoLoop> shardLoops = List.of(fixture.startLoop(Transport.IO_URING), fixture.startLoop(Transport.IO_URING));
@@ -521,6 +537,15 @@ class KafkaListenerTest {
         socket.setSoTimeout(LoopFixture.TIMEOUT_MS);
         sockets.add(socket);
         return socket;
+    }
+
+    /** Returns whether {@code principal} is admitted. */
+    private boolean connectPrincipal(String principal) throws Exception {
+        sendRequest(connect(), EchoSession.PAUSE);
+        ClientConnection connection = (ClientConnection) takeNext(events);
+        CompletableFuture<Boolean> admitted =
+                CompletableFuture.supplyAsync(() -> connection.admitPrincipal(principal), stateLoop::execute);
+        return admitted.get();
     }
 
     private void assertClosed(Socket socket) throws Exception {
