@@ -209,7 +209,7 @@ final class ClassicGroupApi {
                         ? identityBytes
                         : -MemberMemory.estimateSubscriptionBytes(replacedProtocols));
         // A member's metadata lists its partitions, and so varies between rebalances.
-        machine.checkAdmission(replacedProtocols == null ? addedBytes : 0);
+        machine.checkAdmission(context.principal(), replacedProtocols == null ? addedBytes : 0);
         requireKnownProtocols(machine, context, request);
         String replacedId = request.memberId().isEmpty() && machine.findGroup() instanceof ClassicGroup group
                 ? group.staticMemberId(request.groupInstanceId())

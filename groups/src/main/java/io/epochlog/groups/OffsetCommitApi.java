@@ -30,6 +30,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -188,8 +189,8 @@ final class OffsetCommitApi {
                             machine.translateGeneration(request.generationIdOrMemberEpoch()));
                     return machine.getStateMachine().commitOffset(context, request);
                 });
-        List<OffsetChange> commits =
-                convertWithinLimits(coordinatorPartition, request.groupId(), result.records(), isReset);
+        List<OffsetChange> commits = convertWithinLimits(
+                coordinatorPartition, context.principal(), request.groupId(), result.records(), isReset);
         CoordinatorOrder order = coordinatorPartition.getOrder();
         order.checkCommits(sender, request.groupId(), request.memberId(), commits);
         order.recordCommits(sender, request.groupId(), request.memberId(), commits);
@@ -200,14 +201,17 @@ final class OffsetCommitApi {
     /** Converts Kafka's offset records, and throws if they exceed a memory limit or are below a released offset. */
     static List<OffsetChange> convertWithinLimits(
             CoordinatorPartition coordinatorPartition,
+            KafkaPrincipal principal,
             String groupId,
             List<CoordinatorRecord> records,
             boolean isReset) {
         List<OffsetChange> commits = new ArrayList<>();
         records.forEach(record -> OffsetRecords.addKafkaRecord(record, commits));
         commits.forEach(commit -> CommittedEpochs.correctEpochs(coordinatorPartition, commit, isReset));
-        coordinatorPartition.getOffsetMemory().checkGroupCreation(groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
-        coordinatorPartition.getOffsetMemory().checkCommits(commits);
+        coordinatorPartition
+                .getOffsetMemory()
+                .checkGroupCreation(principal, groupId, Errors.INVALID_COMMIT_OFFSET_SIZE);
+        coordinatorPartition.getOffsetMemory().checkCommits(principal, groupId, commits);
         commits.forEach(coordinatorPartition.getReleasedOffsets()::checkCommit);
         return commits;
     }

@@ -178,7 +178,7 @@ final class TransactionOffsetApi {
                         return machine.getStateMachine().commitTransactionalOffset(context, validRequest);
                     });
             List<OffsetChange> commits = OffsetCommitApi.convertWithinLimits(
-                    coordinatorPartition, request.groupId(), result.records(), false);
+                    coordinatorPartition, context.principal(), request.groupId(), result.records(), false);
             coordinatorPartition
                     .getOffsetMemory()
                     .checkPendingOffsets(commits.stream()

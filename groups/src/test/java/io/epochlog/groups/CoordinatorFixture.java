@@ -74,6 +74,10 @@ public final class CoordinatorFixture {
     private static final PartitionState PARTITION = createPartition(BROKER);
 
     public final Simulation simulation;
+
+    /** Sends all requests. */
+    KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
+
     public final SimulatedNode node;
     public final InMemoryLog log;
     public final Map<String, TopicFilter> filtersByMemberId = new HashMap<>();
@@ -447,12 +451,12 @@ public final class CoordinatorFixture {
                 PartialFakes.adaptTo(LocalReplicas.class, this));
     }
 
-    private static RequestContext createContext(ApiKeys api, short version) {
+    private RequestContext createContext(ApiKeys api, short version) {
         return new RequestContext(
                 new RequestHeader(api, version, "client", 0),
                 "connection",
                 InetAddress.getLoopbackAddress(),
-                KafkaPrincipal.ANONYMOUS,
+                principal,
                 new ListenerName(BrokerProfile.DEFAULT_LISTENER),
                 SecurityProtocol.PLAINTEXT,
                 ClientInformation.EMPTY,

@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,38 @@ class MemoryLimitTest {
         assertThat(countAccepted(index -> joinGroup(classic, "group-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED))
                 .isEqualTo(groupCount);
         assertThat(fixture.getCount("group_resets_total")).isZero();
+    }
+
+    @Test
+    void offsetsOfOneUserLeaveMemoryForAnother() {
+        selectUser("first");
+        assertThat(countAccepted(
+                        index -> createClient("group-" + index).commitOffset(1, ALL_INDEXES),
+                        Errors.INVALID_COMMIT_OFFSET_SIZE))
+                .isBetween(100, 135);
+        countAccepted(
+                index -> fixture.awaitResponse(existing.sendCommit(createCommitWithMetadata(index), 9)),
+                Errors.INVALID_COMMIT_OFFSET_SIZE);
+
+        selectUser("second");
+        assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("new", "member")))
+                .isEqualTo(Errors.NONE);
+        assertThat(countAccepted(
+                        index -> createClient("other-" + index).commitOffset(1, ALL_INDEXES),
+                        Errors.INVALID_COMMIT_OFFSET_SIZE))
+                .isBetween(1, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void membersOfOneUserLeaveMemoryForAnother(boolean classic) {
+        selectUser("first");
+        countAccepted(index -> joinGroup(classic, "group-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED);
+        countAccepted(index -> joinGroup(classic, "group-0", "member-" + index), Errors.GROUP_MAX_SIZE_REACHED);
+
+        selectUser("second");
+        assertThat(countAccepted(index -> joinGroup(classic, "other-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED))
+                .isBetween(1, 5);
     }
 
     @Test
@@ -201,5 +234,9 @@ class MemoryLimitTest {
             }
         }
         throw new AssertionError("no request was refused");
+    }
+
+    private void selectUser(String userName) {
+        fixture.principal = new KafkaPrincipal(KafkaPrincipal.USER_TYPE, userName);
     }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.kafka;
 
 import io.epochlog.kafka.session.Exchange;
+import io.epochlog.metadata.security.Acl;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -31,11 +32,14 @@ record CoordinatorRequest(RequestHeader header, ApiMessage body) {
     }
 
     RequestContext createContext(Exchange exchange) {
+        String principal = exchange.getSession().getAuthentication().findAuthenticatedPrincipal();
         return new RequestContext(
                 header,
                 "",
                 exchange.getSession().getClientAddress(),
-                KafkaPrincipal.ANONYMOUS,
+                principal == null
+                        ? KafkaPrincipal.ANONYMOUS
+                        : new KafkaPrincipal(KafkaPrincipal.USER_TYPE, principal.substring(Acl.USER_PREFIX.length())),
                 new ListenerName(exchange.getSession().getListener().name()),
                 SecurityProtocol.PLAINTEXT,
                 ClientInformation.EMPTY,

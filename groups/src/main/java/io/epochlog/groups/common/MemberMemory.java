@@ -2,8 +2,10 @@ package io.epochlog.groups.common;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
@@ -26,6 +28,7 @@ public final class MemberMemory {
     private static final int ASSIGNED_PARTITION_BYTES = 90;
 
     private final long maxBytes;
+    private final PrincipalReserve reserve = new PrincipalReserve();
     private long usedBytes;
 
     public MemberMemory(long maxBytes) {
@@ -101,8 +104,24 @@ public final class MemberMemory {
     }
 
     /** A group gets its first member only below half of the limit, which leaves the rest to running groups. */
-    public boolean canAdmit(long addedBytes, boolean firstMember) {
+    private boolean canAdmit(long addedBytes, boolean firstMember) {
         return addedBytes <= 0 || usedBytes + addedBytes <= (firstMember ? maxBytes / 2 : maxBytes / 3 * 2);
+    }
+
+    /** Beyond {@link #canAdmit}, each principal gets 1/32 of the limit, while less than 3/4 of it is used. */
+    public boolean tryAdmit(
+            KafkaPrincipal principal, String groupId, LongSupplier groupBytes, long addedBytes, boolean firstMember) {
+        if (canAdmit(MEMBER_BYTES, true)) {
+            reserve.clearGrowths();
+        }
+        return canAdmit(addedBytes, firstMember)
+                || (usedBytes + addedBytes <= maxBytes / 4 * 3
+                        && reserve.tryAdmit(principal, groupId, groupBytes, addedBytes, maxBytes / 32));
+    }
+
+    /** Call when a group's state machine stops. */
+    public void removeGroup(String groupId) {
+        reserve.removeGroup(groupId);
     }
 
     public boolean exceedsLimit(long addedBytes) {

@@ -137,11 +137,15 @@ public record ConsumerHeartbeat(
     private void admitSubscription(@Nullable ConsumerGroupMember member) {
         List<String> names = request.subscribedTopicNames();
         if (member == null) {
-            machine.checkAdmission(MemberMemory.estimateIdentityBytes(request.memberId(), context.clientId())
-                    + MemberMemory.estimateNameBytes(names == null ? List.of() : names));
+            machine.checkAdmission(
+                    context.principal(),
+                    MemberMemory.estimateIdentityBytes(request.memberId(), context.clientId())
+                            + MemberMemory.estimateNameBytes(names == null ? List.of() : names));
         } else if (names != null) {
-            machine.checkAdmission(MemberMemory.estimateNameBytes(names)
-                    - MemberMemory.estimateNameBytes(member.subscribedTopicNames()));
+            machine.checkAdmission(
+                    context.principal(),
+                    MemberMemory.estimateNameBytes(names)
+                            - MemberMemory.estimateNameBytes(member.subscribedTopicNames()));
         }
         String regex = request.subscribedTopicRegex() == null && member != null
                 ? member.subscribedTopicRegex()

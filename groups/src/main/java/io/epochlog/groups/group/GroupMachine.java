@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.Group;
@@ -135,6 +136,7 @@ public final class GroupMachine {
     public void stop() {
         scheduler.cancelAll();
         regexes.cancelAll();
+        context.getMemberMemory().removeGroup(groupId);
         if (findGroup() instanceof ClassicGroup group) {
             group.completeAllJoinFutures(Errors.NOT_COORDINATOR);
             group.completeAllSyncFutures(Errors.NOT_COORDINATOR);
@@ -251,15 +253,15 @@ public final class GroupMachine {
     }
 
     /** Throws GROUP_MAX_SIZE_REACHED unless the group may exist and its members may take {@code addedBytes} more. */
-    public void checkAdmission(long addedBytes) {
+    public void checkAdmission(KafkaPrincipal principal, long addedBytes) {
         if (findGroup() == null) {
-            host.getOffsetMemory().checkGroupCreation(groupId, Errors.GROUP_MAX_SIZE_REACHED);
+            host.getOffsetMemory().checkGroupCreation(principal, groupId, Errors.GROUP_MAX_SIZE_REACHED);
         }
         if (isIdle()) {
             host.getOffsetMemory().checkMarkerLimit(host.getDeletionMarkerCount(groupId));
         }
         MemberMemory memory = context.getMemberMemory();
-        if (!memory.canAdmit(addedBytes, isIdle())) {
+        if (!memory.tryAdmit(principal, groupId, this::getHeapBytes, addedBytes, isIdle())) {
             throw context.recordRefusal(
                     Errors.GROUP_MAX_SIZE_REACHED,
                     memory.describeUsage()

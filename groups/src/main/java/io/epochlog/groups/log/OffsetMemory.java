@@ -1,10 +1,12 @@
 package io.epochlog.groups.log;
 
+import io.epochlog.groups.common.PrincipalReserve;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -19,6 +21,11 @@ public final class OffsetMemory {
 
     private static final int NEW_GROUP_PERCENT = 75;
     private static final int NEW_PARTITION_PERCENT = 90;
+
+    /** An authenticated principal's ordinary commits end here, which leaves the rest to the {@link PrincipalReserve}. */
+    private static final int AUTHENTICATED_PERCENT = 95;
+
+    private static final int RESERVE_PERCENT_PER_PRINCIPAL = 2;
 
     /** Transactional IDs stay until they need to be removed, so they must not be able to displace groups. */
     private static final int REGISTRATION_PERCENT = 30;
@@ -37,6 +44,7 @@ public final class OffsetMemory {
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
     private final CoordinatorPartitionTables tables;
+    private final PrincipalReserve reserve = new PrincipalReserve();
     private long shareBytes;
     private long shareImageIndex = -1;
 
@@ -54,7 +62,7 @@ public final class OffsetMemory {
     }
 
     /** Throws {@code error} if the group does not exist and may not be created. */
-    public void checkGroupCreation(String groupId, Errors error) {
+    public void checkGroupCreation(KafkaPrincipal principal, String groupId, Errors error) {
         if (liveRecords.getGroupIds().contains(groupId) || offsets.getGroupIds().contains(groupId)) {
             return;
         }
@@ -62,17 +70,28 @@ public final class OffsetMemory {
             throw context.recordRefusal(
                     Errors.INVALID_GROUP_ID, "the group.id of a new group exceeds " + MAX_GROUP_ID_BYTES + " bytes");
         }
-        checkUsage(GROUP_RECORD_BYTES, NEW_GROUP_PERCENT, error, "new groups");
+        if (!refusesNewGroups()) {
+            reserve.clearGrowths();
+        }
+        checkGroupUsage(principal, groupId, GROUP_RECORD_BYTES, NEW_GROUP_PERCENT, error, "new groups");
     }
 
-    public void checkCommits(List<OffsetChange> commits) {
+    public void checkCommits(KafkaPrincipal principal, String groupId, List<OffsetChange> commits) {
         long growthBytes =
                 commits.stream().mapToLong(offsets::computeGrowthBytes).sum();
         if (growthBytes > 0 && exceedsShare(growthBytes, NEW_PARTITION_PERCENT)) {
             if (commits.stream().allMatch(offsets::containsPartitions)) {
-                checkUsage(growthBytes, 100, Errors.INVALID_COMMIT_OFFSET_SIZE, "larger offsets or metadata");
+                checkGroupUsage(
+                        principal,
+                        groupId,
+                        growthBytes,
+                        PrincipalReserve.isEligible(principal) ? AUTHENTICATED_PERCENT : 100,
+                        Errors.INVALID_COMMIT_OFFSET_SIZE,
+                        "larger offsets or metadata");
             } else {
-                checkUsage(
+                checkGroupUsage(
+                        principal,
+                        groupId,
                         growthBytes,
                         NEW_PARTITION_PERCENT,
                         Errors.INVALID_COMMIT_OFFSET_SIZE,
@@ -127,6 +146,25 @@ public final class OffsetMemory {
 
     private boolean exceedsShare(long addedBytes, int percent) {
         return 100 * (getUsedBytes() + addedBytes) > percent * getShareBytes();
+    }
+
+    private void checkGroupUsage(
+            KafkaPrincipal principal, String groupId, long addedBytes, int percent, Errors error, String refusedKind) {
+        if (exceedsShare(addedBytes, percent)
+                && (exceedsShare(addedBytes, 100)
+                        || !reserve.tryAdmit(
+                                principal,
+                                groupId,
+                                () -> computeGroupBytes(groupId),
+                                addedBytes,
+                                getShareBytes() * RESERVE_PERCENT_PER_PRINCIPAL / 100))) {
+            checkUsage(addedBytes, percent, error, refusedKind);
+        }
+    }
+
+    private long computeGroupBytes(String groupId) {
+        return offsets.computeHeapBytes(groupId)
+                + (liveRecords.getGroupIds().contains(groupId) ? GROUP_RECORD_BYTES : 0);
     }
 
     private void checkUsage(long addedBytes, int percent, Errors error, String refusedKind) {

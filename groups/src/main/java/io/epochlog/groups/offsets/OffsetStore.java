@@ -177,6 +177,17 @@ public final class OffsetStore {
         return heapBytes;
     }
 
+    /** Returns one group's part of {@link #getHeapBytes}. */
+    public long computeHeapBytes(String groupId) {
+        GroupOffsets group = groups.get(groupId);
+        return group == null
+                ? 0
+                : computeGroupBytes(groupId)
+                        + group.topicsByName().values().stream()
+                                .mapToLong(TopicOffsets::getHeapBytes)
+                                .sum();
+    }
+
     private void removeTopic(TopicOffsets topic) {
         addToTotals(topic, -1);
         topic.discardBlocks();

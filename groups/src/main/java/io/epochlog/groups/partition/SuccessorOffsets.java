@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
@@ -156,7 +157,7 @@ public final class SuccessorOffsets {
             return;
         }
         if (!commit.offsets().isEmpty()) {
-            coordinatorPartition.getOffsetMemory().checkCommits(List.of(commit));
+            coordinatorPartition.getOffsetMemory().checkCommits(KafkaPrincipal.ANONYMOUS, groupId, List.of(commit));
             coordinatorPartition.getWriter().addOffsetChange(commit);
         }
         removeMarker(marker);

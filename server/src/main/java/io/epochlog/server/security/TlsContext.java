@@ -70,7 +70,7 @@ public final class TlsContext {
                         .getSubjectX500Principal()
                         .equals(chain.getLast().getIssuerX500Principal()));
         return Stream.concat(chain.stream(), issuers)
-                .mapToLong(certificate -> certificate.getNotAfter().getTime())
+                .mapToLong(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
                 .filter(expiryMs -> expiryMs >= nowMs)
                 .min()
                 .orElse(nowMs);

@@ -1,0 +1,24 @@
+# One user could use all connections or group memory
+
+Row X5. A model found it by comparing the manual with the promises.
+
+**Symptom.** With busy connections up to `client.max.connections`, or with groups up to their memory limits, one user had all others refused.
+
+**Cause.** The limits were the broker's alone.
+
+**Fix.** The main job can run as one user, so a user alone must keep nearly everything.
+
+- Connections: a principal may have 32 times the slots that no principal has (`ConnectionShares`).
+- Groups: beyond the ordinary thresholds, each principal gets a small reserve (`PrincipalReserve`). Only growth inside it is attributed, so no record needs a principal.
+
+| Option | Verdict |
+|---|---|
+| A fixed limit for each user | Rejected: no default suits both one user and many |
+| Evict connections of the largest user for a smaller one | Rejected: any user could disconnect half of the main job |
+| Store each group's principal | Rejected: a new format, and existing groups have none |
+
+**Tests.** `KafkaListenerTest.principalLeavesConnectionsForOthers`, `SaslTest.closesConnectionBeyondShareOfItsUserBeforeItsFirstRequest`, `MemoryLimitTest`.
+
+**Cost.** One user gets 97% of the connections, and its refusal now follows the handshakes. Its offsets get 97% of a share.
+
+**Limits.** About three users together can still use everything. Offsets of open transactions, transactional IDs and assignments are not attributed.
