@@ -10,17 +10,22 @@ import io.epochlog.storage.record.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The batches in one partition's quarantined files that are not in its log, each once. */
 final class PartitionQuarantine {
     private final ReplicaState leaderLog;
     private final OffsetGaps gaps;
+    private final boolean hasUploads;
     private final EpochHistory history = new EpochHistory();
     private final NavigableMap<LogPosition, RemovedBatch> batches = new TreeMap<>();
+    private final NavigableMap<LogPosition, RemovedBatch> replacedBatches = new TreeMap<>();
     private final List<String> fileLocations = new ArrayList<>();
     private final List<PrunedRange> prunedRanges = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
@@ -31,7 +36,8 @@ final class PartitionQuarantine {
     /** Offsets of {@code file} outside every gap whose epochs the leader has pruned. They were either deleted or removed by an election. */
     record PrunedRange(String file, long startOffset, long endOffset) {}
 
-    PartitionQuarantine(ReplicaState leaderLog, OffsetGaps gaps, List<QuarantineFile> files) {
+    PartitionQuarantine(ReplicaState leaderLog, OffsetGaps gaps, boolean hasUploads, List<QuarantineFile> files) {
+        this.hasUploads = hasUploads;
         this.leaderLog = leaderLog;
         this.gaps = gaps;
         leaderLog.history().forEach(history::addEntry);
@@ -46,9 +52,14 @@ final class PartitionQuarantine {
         return gaps;
     }
 
-    /** Returns the batches in the order in which leaders appended them. */
+    /** Returns the batches in the order in which leaders appended them. It includes the replaced ones that are below the log start. */
     List<RemovedBatch> listBatches() {
-        return List.copyOf(batches.values());
+        return Stream.concat(
+                        batches.values().stream(),
+                        replacedBatches.values().stream()
+                                .filter(batch -> batch.getEndOffset() <= leaderLog.logStartOffset()))
+                .sorted(Comparator.comparing(RemovedBatch::position))
+                .toList();
     }
 
     /** Returns the files that hold removed batches. */
@@ -78,6 +89,15 @@ final class PartitionQuarantine {
     }
 
     List<RemovedRange> listRanges() {
+        return mergeRanges(batches);
+    }
+
+    /** S19: returns the local records that a forced election has replaced by uploads, which can have lost or deleted them. */
+    List<RemovedRange> listReplacedRanges() {
+        return mergeRanges(replacedBatches);
+    }
+
+    private static List<RemovedRange> mergeRanges(NavigableMap<LogPosition, RemovedBatch> batches) {
         List<RemovedRange> ranges = new ArrayList<>();
         batches.forEach((position, batch) -> {
             boolean continuesRange = !ranges.isEmpty()
@@ -114,6 +134,7 @@ final class PartitionQuarantine {
             return;
         }
         List<RemovedBatch> removedBatches = new ArrayList<>();
+        boolean hasReplacedBatch = false;
         for (int index = 0; index < fileBatches.size(); index++) {
             RemovedBatch batch = fileBatches.get(index);
             if (batch.recordCount() == 0 || transactions.isMarker(batch.position())) {
@@ -122,6 +143,8 @@ final class PartitionQuarantine {
             if (isInLog(batch.position())) {
                 if (history.isEpochPruned(batch.position().epoch())) {
                     addPrunedBatch(file.getLocation(), batch);
+                } else {
+                    hasReplacedBatch |= tryAddReplacedBatch(batch, transactions);
                 }
                 continue;
             }
@@ -136,19 +159,38 @@ final class PartitionQuarantine {
         for (RemovedBatch batch : removedBatches) {
             long divergenceOffset = findDivergenceOffset(
                     batch.position(), removedBatches.getFirst().position());
-            batches.merge(
-                    batch.position(),
-                    batch.withDivergenceAndOutcome(divergenceOffset, transactions.getOutcome(batch.position())),
-                    (first, other) -> first.outcome() == RemovedBatch.Outcome.UNKNOWN
-                            ? first.withDivergenceAndOutcome(first.divergenceOffset(), other.outcome())
-                            : first);
+            addBatch(batches, batch, divergenceOffset, transactions);
         }
-        if (!removedBatches.isEmpty()) {
+        if (!removedBatches.isEmpty() || hasReplacedBatch) {
             fileLocations.add(file.getLocation());
         }
-        if (damagedCount > 0 && (fileBatches.isEmpty() || !removedBatches.isEmpty())) {
+        if (damagedCount > 0 && (fileBatches.isEmpty() || !removedBatches.isEmpty() || hasReplacedBatch)) {
             problems.add(file.getLocation() + " has " + damagedCount + " damaged or incomplete batches");
         }
+    }
+
+    private static void addBatch(
+            NavigableMap<LogPosition, RemovedBatch> target,
+            RemovedBatch batch,
+            long divergenceOffset,
+            FileTransactions transactions) {
+        target.merge(
+                batch.position(),
+                batch.withDivergenceAndOutcome(divergenceOffset, transactions.getOutcome(batch.position())),
+                (first, other) -> first.outcome() == RemovedBatch.Outcome.UNKNOWN
+                        ? first.withDivergenceAndOutcome(first.divergenceOffset(), other.outcome())
+                        : first);
+    }
+
+    /** Returns whether a forced election after {@code batch} can have preferred the uploads to it. */
+    private boolean tryAddReplacedBatch(RemovedBatch batch, FileTransactions transactions) {
+        Optional<OffsetGap> replacingGap = gaps.listWithoutRestores().stream()
+                .filter(gap -> hasUploads
+                        && gap.epoch() > batch.position().epoch()
+                        && gap.deletedOffset() <= batch.position().offset())
+                .findFirst();
+        replacingGap.ifPresent(gap -> addBatch(replacedBatches, batch, gap.startOffset(), transactions));
+        return replacingGap.isPresent();
     }
 
     private void addPrunedBatch(String fileLocation, RemovedBatch batch) {

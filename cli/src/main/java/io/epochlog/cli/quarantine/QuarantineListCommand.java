@@ -66,6 +66,7 @@ final class QuarantineListCommand implements Callable<Integer> {
             int partition,
             List<OffsetGap> gaps,
             List<PartitionQuarantine.RemovedRange> removedRanges,
+            List<PartitionQuarantine.RemovedRange> replacedRanges,
             List<String> files,
             List<AffectedGroup> groups) {
         String formatText() {
@@ -74,13 +75,12 @@ final class QuarantineListCommand implements Callable<Integer> {
                     .forEach(gap -> lines.add(
                             "the forced election of epoch %d ended the log at offset %d; new records start at %d"
                                     .formatted(gap.epoch(), gap.startOffset(), gap.endOffset())));
-            removedRanges.forEach(range -> lines.add("removed: %d:[%d,%d), %d records"
-                    .formatted(
-                            range.epoch(),
-                            range.startOffset(),
-                            range.endOffset(),
-                            range.endOffset() - range.startOffset())));
-            if (removedRanges.isEmpty()) {
+            removedRanges.forEach(range -> lines.add("removed: " + formatRange(range)));
+            replacedRanges.forEach(range -> lines.add("replaced by the uploads: " + formatRange(range)));
+            if (!replacedRanges.isEmpty()) {
+                lines.add(
+                        "`quarantine restore --include-uncertain` appends the replaced records that are below the earliest offset");
+            } else if (removedRanges.isEmpty()) {
                 lines.add("no quarantined record was found");
             }
             files.forEach(file -> lines.add("copy: " + file));
@@ -90,6 +90,15 @@ final class QuarantineListCommand implements Callable<Integer> {
                             group.committedOffset(),
                             group.position().name().toLowerCase(Locale.ROOT).replace('_', ' '))));
             return lines.toString();
+        }
+
+        private static String formatRange(PartitionQuarantine.RemovedRange range) {
+            return "%d:[%d,%d), %d records"
+                    .formatted(
+                            range.epoch(),
+                            range.startOffset(),
+                            range.endOffset(),
+                            range.endOffset() - range.startOffset());
         }
 
         private List<OffsetGap> listElectionGaps() {
@@ -154,6 +163,7 @@ final class QuarantineListCommand implements Callable<Integer> {
                         index,
                         quarantine.getGaps().listWithoutRestores(),
                         quarantine.listRanges(),
+                        quarantine.listReplacedRanges(),
                         quarantine.getFileLocations(),
                         new ArrayList<>()));
             });

@@ -15,8 +15,8 @@ final class QuarantineListCommandTest {
     void onlyAnOffsetBelowEveryGapShowsThatNoRemovedRecordWasCommitted(
             long offset, QuarantineListCommand.GroupPosition expected) {
         List<OffsetGap> gaps = List.of(new OffsetGap(5, 10, 1_000, 0), new OffsetGap(7, 1_010, 2_000, 0));
-        var entry =
-                new QuarantineListCommand.PartitionEntry("events", 0, gaps, List.of(), List.of(), new ArrayList<>());
+        var entry = new QuarantineListCommand.PartitionEntry(
+                "events", 0, gaps, List.of(), List.of(), List.of(), new ArrayList<>());
         entry.addGroup("billing", offset);
         assertThat(entry.groups().getFirst().position()).isEqualTo(expected);
     }
@@ -24,7 +24,7 @@ final class QuarantineListCommandTest {
     @Test
     void offsetShowsNothingWithoutAGap() {
         var entry = new QuarantineListCommand.PartitionEntry(
-                "events", 0, List.of(), List.of(), List.of(), new ArrayList<>());
+                "events", 0, List.of(), List.of(), List.of(), List.of(), new ArrayList<>());
         entry.addGroup("billing", 10);
         assertThat(entry.groups().getFirst().position()).isEqualTo(QuarantineListCommand.GroupPosition.UNKNOWN);
     }

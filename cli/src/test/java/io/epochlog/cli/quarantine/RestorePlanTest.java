@@ -87,7 +87,7 @@ final class RestorePlanTest {
         }
     };
 
-    private record InMemoryFile(List<ByteBuffer> batches) implements QuarantineFile {
+    record InMemoryFile(List<ByteBuffer> batches) implements QuarantineFile {
         @Override
         public String getName() {
             return "file";
@@ -295,7 +295,7 @@ final class RestorePlanTest {
     void neverRestoresRecordsThatWereDeletedBeforeAnElectionWithoutAGap() throws IOException {
         QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "deleted", "removed"));
         PartitionQuarantine quarantine =
-                new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, List.of(file));
+                new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, false, List.of(file));
         new RestorePlan(quarantine, target, compacted, true).appendMissingRecords();
         assertThat(listValues()).doesNotContain("deleted");
     }
@@ -655,6 +655,7 @@ final class RestorePlanTest {
                         0),
                 new OffsetGaps(Stream.concat(Stream.of(new OffsetGap(5, 3, GAP_END, deletedOffset)), laterGaps.stream())
                         .toList()),
+                false,
                 List.of(files));
     }
 

@@ -1,0 +1,14 @@
+# `quarantine list` omitted the records that uploads had replaced
+
+**Found by** a model's reading of the restore's design.
+
+**Symptom.** After the operator kept the uploads, the commands reported no record below the uploads' end, although the bucket had lost or deleted some and the files held them.
+
+**Cause.** A batch counted as present if the leader's epoch history covered it. An installed state has the whole history, whatever the objects hold.
+
+**Fix.** In a tiered topic, such batches from before a forced election are listed as replaced. Those below the earliest offset are `UNCERTAIN` for `restore`, since they can also have expired after consumers read them.
+A lost object stops consumers until its records are deleted, which makes them restorable. Fetching each batch to find a loss was rejected: an outage of the bucket gives the same error.
+
+**Test.** `ReplacedRecordsTest`.
+
+**Cost.** `--include-uncertain` also appends replaced records that expired after the election. A batch that the earliest offset splits is only listed.
