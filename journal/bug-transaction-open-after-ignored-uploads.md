@@ -19,5 +19,4 @@ which the simulated operator never requested. With that case added to `OfflinePa
 
 | Bug | Why | Test, expected to fail |
 |---|---|---|
-| After a forced election, a transaction whose first records were deleted does not follow its uploaded commit | The pointer lists only aborts that have uploaded records. Taking every other one for a commit would commit an aborted transaction whose records were all deleted | `uploadedCommitIsKeptAfterFirstRecordWasDeleted` |
 | A DeleteRecords that fails leaves open transactions rollback-only | The report must precede the deletion, which can then time out with an unknown result. The transaction aborts as a whole | `failedDeletionAllowsTheCommit` |

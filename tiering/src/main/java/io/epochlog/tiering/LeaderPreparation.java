@@ -124,7 +124,8 @@ final class LeaderPreparation {
         }
         TieringException.checkCondition(log.getTransactions().isComplete(), "the open transactions are not known yet");
         return log.getTransactions().listOpenTransactions().isEmpty()
-                ? new TransactionScan(checks, root).findProblem(Math.max(root.startOffset(), log.getLogEndOffset()))
+                ? new TransactionScan(checks, root, _ -> true)
+                        .findProblem(Math.max(root.startOffset(), log.getLogEndOffset()))
                 : completedFuture(Optional.of(
                         "the log ends inside a transaction, which the uploads may have decided differently"));
     }

@@ -14,13 +14,18 @@ import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.record.TransactionBatches;
+import io.epochlog.storage.transaction.TransactionRange;
 import io.epochlog.tiering.format.IndexEntry;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link RemoteLog} of one leadership. It only reads; {@link Uploader} and {@link LogMaintenance} change the bucket. */
 final class TieredLog implements RemoteLog {
@@ -31,12 +36,18 @@ final class TieredLog implements RemoteLog {
     private final PartitionLeader leader;
     private final PartitionObjects objects;
     private final BlockLocations locations;
+    private final BlockReader reader;
+
+    /** Only a forced election or a restore leaves such transactions, so none is added during a leadership. */
+    private final Map<TransactionRange, CompletableFuture<Boolean>> recordSearches = new HashMap<>();
+
     private RemotePointer pointer = RemotePointer.NONE;
     private long pointerImageIndex = -1;
     private boolean deletionStable;
     private boolean retentionSearchRunning;
 
-    TieredLog(TieringContext context, PartitionLeader leader, PartitionObjects objects) {
+    TieredLog(TieringContext context, PartitionLeader leader, PartitionObjects objects, BlockReader reader) {
+        this.reader = reader;
         this.context = context;
         this.leader = leader;
         this.objects = objects;
@@ -139,6 +150,27 @@ final class TieredLog implements RemoteLog {
                 match.applyToEither(context.awaitDelay(LOOKUP_TIMEOUT_MS).thenApply(_ -> unreadable), result -> result),
                 "search partition=" + leader.getPartitionId() + " for the original of a retry",
                 result -> context.loop.execute(() -> callback.accept(result == null ? unreadable : result)));
+    }
+
+    @Override
+    public @Nullable Boolean pollUploadedRecord(TransactionRange open) {
+        CompletableFuture<Boolean> search = recordSearches.get(open);
+        if (search == null || search.isCompletedExceptionally()) {
+            RemotePointer searchedPointer = getPointer();
+            search = objects.loadRoot(searchedPointer)
+                    .thenCompose(root -> new TransactionScan(
+                                    new ObjectChecks(context, objects, reader),
+                                    root,
+                                    producerId -> producerId == open.producerId())
+                            .findRecord(searchedPointer.startOffset()));
+            recordSearches.put(open, search);
+            context.handleResult(
+                    search,
+                    "search partition=" + leader.getPartitionId() + " for the transaction of producerId="
+                            + open.producerId(),
+                    _ -> {});
+        }
+        return search.state() == Future.State.SUCCESS ? search.resultNow() : null;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.RemotePointer;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
@@ -17,6 +18,7 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
 import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.common.TaskLimiter;
+import io.epochlog.tiering.format.TieringException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +75,7 @@ public final class TieredStorage implements RemoteStorage {
     @Override
     public RemoteLog openLog(PartitionLeader leader) {
         PartitionObjects objects = new PartitionObjects(context, leader.getPartitionId());
-        TieredLog log = new TieredLog(context, leader, objects);
+        TieredLog log = new TieredLog(context, leader, objects, shared.reader());
         logs.add(new LogMaintenance(context, shared, leader, log, objects));
         if (!ticking) {
             ticking = true;
@@ -100,6 +102,27 @@ public final class TieredStorage implements RemoteStorage {
                 waitingLeaders.trackPreparation(partitionId, canceled, preparation),
                 "read the uploads of partition=" + partitionId + ", without which its leader cannot start",
                 result -> context.loop.execute(() -> callback.accept(canceled.getAsBoolean() ? null : result)));
+    }
+
+    @Override
+    public void checkObject(PartitionId partitionId, long startOffset, LongConsumer callback) {
+        PartitionObjects objects = new PartitionObjects(context, partitionId);
+        RemotePointer pointer = context.controller.getImage().getRemote().getPointer(partitionId);
+        CompletableFuture<Long> intactEndOffset = objects.loadRoot(pointer)
+                .thenCompose(root -> new ObjectChecks(context, objects, shared.reader())
+                        .checkObjectAt(root, startOffset, (_, _) -> Futures.createCompleted()))
+                .thenApply(result -> {
+                    TieringException.checkCondition(
+                            result.intact(),
+                            "the bucket has lost object="
+                                    + result.entry().range().name()
+                                    + ", which the leader lacks; make this broker the leader, which uploads it again");
+                    return result.entry().endOffset();
+                });
+        context.handleResult(
+                intactEndOffset,
+                "drop the records of partition=" + partitionId + " from offset=" + startOffset,
+                result -> context.loop.execute(() -> callback.accept(result == null ? startOffset : result)));
     }
 
     @Override

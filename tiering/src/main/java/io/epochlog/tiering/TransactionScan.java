@@ -9,6 +9,7 @@ import io.epochlog.tiering.format.IndexRoot;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * S17: finds transactions in uploads. An upload can end between two records of a committed one, and its other partitions upload at other times. The
@@ -17,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 final class TransactionScan {
     private final ObjectChecks checks;
     private final IndexRoot root;
+    private final LongPredicate producerIdFilter;
     private boolean found;
 
-    TransactionScan(ObjectChecks checks, IndexRoot root) {
+    TransactionScan(ObjectChecks checks, IndexRoot root, LongPredicate producerIdFilter) {
+        this.producerIdFilter = producerIdFilter;
         this.checks = checks;
         this.root = root;
     }
@@ -38,9 +41,18 @@ final class TransactionScan {
                         : completedFuture(Optional.of("the uploaded batches from offset=" + offset + " are lost")));
     }
 
+    /** Returns whether an intact object holds a transactional record from {@code offset} on. */
+    CompletableFuture<Boolean> findRecord(long offset) {
+        return found || offset >= root.endOffset()
+                ? completedFuture(found)
+                : checks.checkObjectWithRetries(root, offset, (_, batches) -> searchBatches(batches, offset))
+                        .thenCompose(result -> findRecord(result.entry().endOffset()));
+    }
+
     private CompletableFuture<Void> searchBatches(ByteBuffer batches, long startOffset) {
         for (int position = 0; position < batches.limit(); position += BatchHeader.getBatchSize(batches, position)) {
-            found |= BatchHeader.getBaseOffset(batches, position) >= startOffset
+            found |= BatchHeader.getEndOffset(batches, position) > startOffset
+                    && producerIdFilter.test(BatchHeader.getProducerId(batches, position))
                     && TransactionBatches.isTransactional(batches, position)
                     && !TransactionBatches.isMarker(batches, position);
         }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leadership's view of its partition's records in the bucket. The local log's start is then only the <i>local start</i>, and the records from
@@ -38,6 +39,13 @@ public interface RemoteLog {
      */
     void extendMatch(
             ByteBuffer batch, RetryBehavior retryBehavior, BatchMatch localMatch, Consumer<BatchMatch> callback);
+
+    /**
+     * S17: returns whether the pointer holds a record of {@code open}, which began below the pointer's start. The first call starts a search,
+     * and the result is null until that has succeeded.
+     */
+    @Nullable
+    Boolean pollUploadedRecord(TransactionRange open);
 
     /** S8: returns the end of the last object that has no stamp above {@code maxStampMs}, or that {@code retentionBytes} follow; 0 if unknown. */
     long findRetentionOffset(long maxStampMs, long retentionBytes);

@@ -1,5 +1,6 @@
 package io.epochlog.replication.api;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.snapshot.LogSnapshot;
@@ -24,6 +25,12 @@ public interface RemoteStorage {
             boolean readsMarkers,
             BooleanSupplier canceled,
             Consumer<@Nullable Preparation> callback);
+
+    /**
+     * S7: reads the object that contains {@code startOffset} without the cache, for a follower. The callback gets the end of that object, or
+     * {@code startOffset} if it is lost or unreadable. It never runs inside the call.
+     */
+    void checkObject(PartitionId partitionId, long startOffset, LongConsumer callback);
 
     /** Returns what keeps this shard from using the bucket, with the remedies. */
     List<String> listProblems();

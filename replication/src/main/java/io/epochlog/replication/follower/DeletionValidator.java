@@ -50,14 +50,29 @@ final class DeletionValidator {
 
     /**
      * Returns the highest end of a log that a snapshot may replace without a quarantine. S7: also without a local retention, a leader lacks
-     * uploaded records only after it has checked their objects, as after a restore or under an earlier setting. A forced leader has not checked
-     * those that it never had.
+     * uploaded records only after it has checked their objects, as after a restore or under an earlier setting.
      */
     static long getReplacementLimit(MetadataImage image, PartitionLog log) {
-        PartitionState state = image.findPartition(log.getPartitionId());
+        long uncheckedOffset = findUncheckedOffset(image, log);
         RemotePointer pointer = image.getRemote().getPointer(log.getPartitionId());
-        boolean checked = state != null && log.getEpochHistory().getLastEpoch() >= state.lastForcedEpoch();
-        return Math.max(getLogStartLimit(image, log), checked ? pointer.endOffset() : 0);
+        return uncheckedOffset >= 0 ? uncheckedOffset : Math.max(getLogStartLimit(image, log), pointer.endOffset());
+    }
+
+    /**
+     * S7: returns the first retained offset of {@code log} if it is uploaded and precedes a forced election, and otherwise -1. A forced leader
+     * has not checked the objects of the records that it never had.
+     */
+    static long findUncheckedOffset(MetadataImage image, PartitionLog log) {
+        PartitionState state = image.findPartition(log.getPartitionId());
+        if (state == null || state.lastForcedEpoch() < 0) {
+            return -1;
+        }
+        long offset = Math.max(log.getLogStartOffset(), state.minLogStartOffset());
+        return offset < log.getLogEndOffset()
+                        && image.getRemote().getPointer(log.getPartitionId()).containsOffset(offset)
+                        && log.getEpochHistory().findEpochAt(offset) < state.lastForcedEpoch()
+                ? offset
+                : -1;
     }
 
     /**

@@ -56,6 +56,8 @@ public final class Follower extends PrefetchBatch.Target implements Role {
     private @Nullable FollowerReads reads;
     /** Null until it refuses a message. */
     private @Nullable RefusalBackoff refusals;
+    /** Null until the leader lacks uploaded records that precede a forced election. */
+    private @Nullable DropCheck dropCheck;
 
     Follower(ReplicationContext context, FollowerSession session, int handle, Replica replica, PartitionState state) {
         this.context = context;
@@ -262,15 +264,37 @@ public final class Follower extends PrefetchBatch.Target implements Role {
     /** The leader's log start can arrive before the metadata that allows it. */
     @Override
     public void handleMetadata(Topic topic, PartitionState newState) {
-        if (phase instanceof Fetching) {
+        applyLeaderLogStartIfFetching();
+    }
+
+    /**
+     * Deletion evidence: the leader has deleted these committed records, and the metadata shows a cause for that. S7: this follower has
+     * checked the objects of dropped records that precede a forced election.
+     */
+    private void applyLeaderLogStart() {
+        if (leaderLogStartOffset <= log.getLogStartOffset()) {
+            return;
+        }
+        long offset = Math.min(leaderLogStartOffset, Math.min(log.getHighWatermark(), getLogStartLimit()));
+        long uncheckedOffset =
+                DeletionValidator.findUncheckedOffset(context.controller().getImage(), log);
+        if (uncheckedOffset < 0 || uncheckedOffset >= offset) {
+            log.advanceLogStart(offset);
+            return;
+        }
+        if (dropCheck == null) {
+            dropCheck = new DropCheck(context, log.getPartitionId(), this::applyLeaderLogStartIfFetching);
+        }
+        long intactEndOffset = dropCheck.pollIntactEndOffset(uncheckedOffset);
+        log.advanceLogStart(Math.min(offset, intactEndOffset));
+        if (intactEndOffset > uncheckedOffset) {
             applyLeaderLogStart();
         }
     }
 
-    /** Deletion evidence: the leader has deleted these committed records, and the metadata shows a cause for that. */
-    private void applyLeaderLogStart() {
-        if (leaderLogStartOffset > log.getLogStartOffset()) {
-            log.advanceLogStart(Math.min(leaderLogStartOffset, Math.min(log.getHighWatermark(), getLogStartLimit())));
+    private void applyLeaderLogStartIfFetching() {
+        if (phase instanceof Fetching) {
+            applyLeaderLogStart();
         }
     }
 

@@ -13,7 +13,7 @@ enum UploadedOutcome {
     NOT_UPLOADED,
     COMMITTED,
     ABORTED,
-    /** It has dropped records, and the metadata's pointer does not show their outcome yet. It stays open. */
+    /** It has dropped records whose outcome the metadata's pointer does not show yet, or the search for its uploaded records has not ended. It stays open. */
     UNKNOWN;
 
     static UploadedOutcome findFor(PartitionLeader leader, TransactionRange open) {
@@ -27,6 +27,12 @@ enum UploadedOutcome {
                 return ABORTED;
             } else if (pointer.containsOffset(open.firstOffset())) {
                 return COMMITTED;
+            } else if (!pointer.isEmpty() && leader.getDeletedOffset() < pointer.endOffset()) {
+                // The pointer omits an abort whose records were all deleted before their upload.
+                Boolean hasRecord = remoteLog.pollUploadedRecord(open);
+                if (hasRecord == null || hasRecord) {
+                    return hasRecord == null ? UNKNOWN : COMMITTED;
+                }
             }
         }
         long localStartOffset = leader.getLog().getLogStartOffset();

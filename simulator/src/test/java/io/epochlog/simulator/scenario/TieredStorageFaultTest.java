@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bucket that is stopped or loses objects, and elections and recoveries that lose what it holds. */
 final class TieredStorageFaultTest {
@@ -193,13 +192,7 @@ final class TieredStorageFaultTest {
 
     /** The pointer lists no commits, and the log no longer shows that the transaction has a record in it. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void uploadedCommitIsKeptAfterFirstRecordWasDeleted() {
-        assertThat(Scenario.runSetUp(TieredStorageFaultTest::readCommitAfterDeletionAndForcedElection))
-                .containsExactly("charge");
-    }
-
-    private static List<String> readCommitAfterDeletionAndForcedElection() {
         Map<String, String> settings = new HashMap<>(UPLOADS);
         settings.put("undelete.retention.ms", "0");
         TransactionScenario producer =
@@ -236,7 +229,7 @@ final class TieredStorageFaultTest {
         scenario.waitUntil(
                 () -> scenario.getLog(C).getStableOffset() == scenario.getLog(C).getLogEndOffset());
 
-        return producer.readCommitted(1);
+        assertThat(producer.readCommitted(1)).containsExactly("charge");
     }
 
     private static void assertUploadedOutcomeIsKept(boolean committed, boolean beginsNextTransaction) {
@@ -361,27 +354,58 @@ final class TieredStorageFaultTest {
 
     /** The forced leader never had these records, so it does not check their object. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void followersKeepRecordsWhoseObjectForcedLeaderHasNotChecked() throws IOException {
-        ClusterScenario scenario = Scenario.runSetUp(() -> {
-            TieredScenario tiered =
-                    new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "1000000"));
-            tiered.scenario.partitionNode(C, List.of(A, B));
-            tiered.produceBatches(10);
-            tiered.awaitCompleteBucket();
-            tiered.scenario.checker.getBucketChecker().setSuspended(true);
-            tiered.bucket.getObjects().remove(tiered.listKeys(".data").getFirst());
-            tiered.scenario.forceElection(2, C, A, B);
-            tiered.scenario.simulation.getNetwork().unblockAllLinks();
-            return tiered.scenario;
-        });
-        scenario.checker.getDeletionChecker().recordDeletionRequest(PARTITION_ID, 100);
+    void followersKeepRecordsWhoseObjectForcedLeaderHasNotChecked() {
+        TieredScenario tiered =
+                new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "1000000"));
+        ClusterScenario scenario = tiered.scenario;
+        scenario.partitionNode(C, List.of(A, B));
+        tiered.produceBatches(10);
+        tiered.awaitCompleteBucket();
+        tiered.produceBatches(10);
+        tiered.awaitCompleteBucket();
+        scenario.checker.getBucketChecker().setSuspended(true);
+        String lostKey = tiered.listKeys(".data").getLast();
+        long lostOffset = Long.parseLong(lostKey.replaceAll(".*/(\\d+)-[^/]*", "$1"));
+        tiered.bucket.getObjects().remove(lostKey);
+        scenario.forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
 
         scenario.recoverBrokers(A, B);
+        scenario.runForMs(12_000);
 
-        assertThat(scenario.getLog(A).getLogStartOffset() == 0
-                        || scenario.listQuarantinedRanges(A).contains("[0,10)"))
-                .isTrue();
+        assertThat(lostOffset).isPositive();
+        assertThat(List.of(A, B)).allMatch(brokerId -> scenario.getLog(brokerId).getLogStartOffset() == lostOffset);
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> scenario.getLeaderId() == A || scenario.getLeaderId() == B);
+        tiered.alterSettings(DROPS);
+        tiered.awaitDrops(A, B);
+        tiered.assertRecordsAreReadable(0);
+    }
+
+    @Test
+    void followerQuarantinesUncheckedRecordsThatSnapshotReplaces() throws IOException {
+        TieredScenario tiered =
+                new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "1000000"));
+        ClusterScenario scenario = tiered.scenario;
+        scenario.partitionNode(C, List.of(A, B));
+        tiered.produceBatches(10);
+        tiered.awaitCompleteBucket();
+        scenario.forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.startBrokers(A);
+        scenario.waitUntil(
+                () -> scenario.listIsr().contains(A) && scenario.getLog(A).getLogStartOffset() == tiered.recordCount);
+        tiered.alterSettings(DROPS);
+        scenario.commitRecords(C, 10);
+        scenario.waitUntil(() -> scenario.getLog(C).getLogStartOffset() > tiered.recordCount);
+
+        scenario.recoverBrokers(B);
+
+        assertThat(scenario.listQuarantinedRanges(B))
+                .hasSize(10)
+                .first()
+                .asString()
+                .startsWith("[0,");
     }
 
     @Test
