@@ -19,7 +19,10 @@
 | Serve the first new record | Clients drop records below their position |
 | Answer the reset's ListOffsets with the gap's end | A false latest offset: an application that rebuilds its state would stop early |
 
-**Tests.** `RestoredHistoryTest`: `eachRestoreOfOneBackupBeginsAboveThePreviousOne`, `positionAfterGapsOfAbandonedHistoryIsRefusedInsteadOfReset`. `restoreBeginsAboveGapsOfAbandonedHistory` is expected to fail.
+**Tests.** `RestoredHistoryTest`: `positionOfEarlierRestoreIsRefused`, `positionAfterGapsOfAbandonedHistoryIsRefusedInsteadOfReset`.
+
+**Why the error stays.** A gap above all abandoned ones would not help. A position after an unknown gap does not show which records of the backup its history had, so it is [refused below the gap's end too](bug-restore-of-newer-backup-skips-records.md).
+The expected failure `restoreBeginsAboveGapsOfAbandonedHistory` asked for such a gap, and was removed.
 
 **Cost.** After later gaps or a wrap, the consumer needs an operator, so the script's default trigger still fails, with an error instead of a skip.
 An old position can still fall among the new records or within 10^6 above them, with a probability of about their count divided by 10^12.

@@ -10,6 +10,12 @@ public final class Generations {
     /** Leader epochs have 31 bits. */
     public static final int MAX_GENERATION = 126;
 
+    /**
+     * A forced election increases the epoch by this much, and a recovery presumably does. So the epoch of a consumer shows the leader of a
+     * restored backup whether its history can have lost records of that backup.
+     */
+    public static final int FORCED_EPOCH_INCREMENT = 1_024;
+
     private static final int EPOCH_BITS = 24;
     private static final int INCARNATION_BITS = 32;
     private static final int INDEX_BITS = 40;

@@ -1,14 +1,18 @@
 package io.epochlog.metadata;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Offset arithmetic over a partition's gaps. They are in epoch order, and can overlap or be adjacent. */
 public record OffsetGaps(List<OffsetGap> gaps) {
     public static final OffsetGaps NONE = new OffsetGaps(List.of());
 
-    /** Applications seek a little past the log end, or to a maximum value, to get OFFSET_OUT_OF_RANGE. */
+    /** Applications seek a little past the log end, or to a maximum value, to get OFFSET_OUT_OF_RANGE. They also seek a little before it. */
     private static final long MIN_ABANDONED_DISTANCE = 1_000_000;
+
+    /** More records than one partition is expected to get between a backup and its restore. */
+    private static final long MAX_REMOVED_RECORD_COUNT = 10_000_000_000L;
 
     private static final long MAX_REACHABLE_OFFSET = (1L << 53) - 1;
 
@@ -41,11 +45,32 @@ public record OffsetGaps(List<OffsetGap> gaps) {
         return null;
     }
 
-    /** R16: returns whether {@code position} presumably follows a gap of a history that a restore has abandoned. */
-    public boolean isAbandonedPosition(long position, long logEndOffset) {
-        return findLastRestoreGap() != null
-                && position < MAX_REACHABLE_OFFSET
-                && position >= Math.max(logEndOffset, getMinRecordOffset()) + MIN_ABANDONED_DISTANCE;
+    /**
+     * R16: returns whether {@code position} presumably follows a gap of a history that a restore has abandoned. That history can lack records
+     * of this log, and no node knows which.
+     */
+    public boolean isAbandonedPosition(long position, long logStartOffset, long logEndOffset) {
+        OffsetGap restoreGap = findLastRestoreGap();
+        if (restoreGap == null || position < OffsetGap.OFFSET_INCREMENT || position >= MAX_REACHABLE_OFFSET) {
+            return false;
+        }
+        if (position >= Math.max(logEndOffset, getMinRecordOffset()) + MIN_ABANDONED_DISTANCE) {
+            return true;
+        }
+        return position < restoreGap.endOffset()
+                && !isPredecessorPosition(position)
+                && skipBackward(position) > Math.max(logStartOffset, getFirstOffset())
+                && skipForward(position) - position >= MIN_ABANDONED_DISTANCE
+                && position - findLastBoundary(position) >= MAX_REMOVED_RECORD_COUNT;
+    }
+
+    /** Returns the highest start or end of a gap that is at most {@code position}. */
+    private long findLastBoundary(long position) {
+        return gaps.stream()
+                .flatMapToLong(gap -> LongStream.of(gap.startOffset(), gap.endOffset()))
+                .filter(offset -> offset <= position)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the offset at which the partition began. Lower offsets belong to deleted topics of the same name. */

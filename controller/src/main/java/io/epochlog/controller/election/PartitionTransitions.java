@@ -3,6 +3,7 @@ package io.epochlog.controller.election;
 import io.epochlog.controller.common.ElectionKind;
 import io.epochlog.controller.state.EpochLineage;
 import io.epochlog.metadata.BrokerIncarnation;
+import io.epochlog.metadata.Generations;
 import io.epochlog.metadata.HiddenRange;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.OffsetGap;
@@ -27,7 +28,10 @@ public final class PartitionTransitions {
             List<BrokerIncarnation> orderedIsr,
             ElectionKind kind,
             int featureVersion) {
-        return beginEpoch(state, Math.incrementExact(state.epoch()), leader, orderedIsr, kind, featureVersion);
+        int increment = kind == ElectionKind.FORCED && featureVersion >= FeatureVersion.V5
+                ? Generations.FORCED_EPOCH_INCREMENT
+                : 1;
+        return beginEpoch(state, Math.addExact(state.epoch(), increment), leader, orderedIsr, kind, featureVersion);
     }
 
     public static PartitionState beginEpoch(

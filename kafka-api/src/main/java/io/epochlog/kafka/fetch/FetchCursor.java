@@ -96,7 +96,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
 
         boolean restoresLocalState();
 
-        Errors selectRangeError(FetchCursor cursor, PartitionLeader leader);
+        Errors selectRangeError(long fetchOffset, PartitionLeader leader);
 
         /** The consumer asked for a position that is {@code recordCount} records below the log start. */
         void handleExpiredPosition(FetchCursor cursor, long recordCount);
@@ -619,7 +619,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
                 if (gaps.isPredecessorPosition(fetchOffset)) {
                     readOffset = checkedLeader.getVisibleStartOffset();
                 } else {
-                    setError(listener.selectRangeError(this, checkedLeader));
+                    setError(listener.selectRangeError(fetchOffset, checkedLeader));
                     setLogBounds(checkedLeader);
                 }
             }
@@ -646,6 +646,9 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
         PartitionLog log = checkedLeader.getLog();
         long offset = getOffset();
         return offset < checkedLeader.getVisibleStartOffset()
+                || (!withheld
+                        && gaps.isAbandonedPosition(
+                                fetchOffset, checkedLeader.getVisibleStartOffset(), log.getLogEndOffset()))
                 || (offset > log.getHighWatermark()
                         && offset > Math.max(log.getLogEndOffset(), gaps.getMinRecordOffset())
                         && checkedLeader.isEpochCommitted());

@@ -194,18 +194,19 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
 
     /** R16: a client drops the records below its position, and OFFSET_OUT_OF_RANGE makes it skip to the log end. */
     @Override
-    public Errors selectRangeError(FetchCursor cursor, PartitionLeader leader) {
-        long offset = cursor.getOffset();
+    public Errors selectRangeError(long offset, PartitionLeader leader) {
         OffsetGaps gaps = leader.getGaps();
         if (restoresLocalState()
-                || !gaps.isAbandonedPosition(offset, leader.getLog().getLogEndOffset())) {
+                || !gaps.isAbandonedPosition(
+                        offset, leader.getVisibleStartOffset(), leader.getLog().getLogEndOffset())) {
             return Errors.OFFSET_OUT_OF_RANGE;
         }
         context.refusals()
                 .recordRefusal(
                         RefusalLog.Kind.ABANDONED_POSITION,
                         () -> "refused a Fetch of partition=" + leader.getPartitionId() + " at offset=" + offset
-                                + ", which is from before a restore; the restored cluster's records begin at offset="
+                                + ", which is from a history that a restore has abandoned; that history can lack records of the backup, and the"
+                                + " records since the restore begin at offset="
                                 + Objects.requireNonNull(gaps.findLastRestoreGap())
                                         .endOffset());
         return Errors.POLICY_VIOLATION;

@@ -37,7 +37,8 @@ public final class RefusalLog {
                 "OffsetFetch responses with a leader epoch above the partition's"),
         EXPIRED_POSITION("kafka_expired_positions_total", "Fetches of a position whose records were deleted"),
         ABANDONED_POSITION(
-                "kafka_abandoned_positions_total", "Fetches above the log end at a position from before a restore"),
+                "kafka_abandoned_positions_total",
+                "Fetches at a position after a gap of a history that a restore has abandoned"),
         OUTDATED("kafka_outdated_requests_total", "Administrative changes that were dropped after a delay"),
         LATE("kafka_late_request_refusals_total", "Requests that were refused because they could undo a later change");
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * epoch's ancestors, which only the controller knows (H24).
  */
 public final class DivergenceLookup {
+    /** More consecutive elections than are expected to end before their epoch starts. */
+    private static final int MAX_UNSTARTED_EPOCH_COUNT = 16;
+
     private final ReplicationContext context;
     private final PartitionLog log;
     private final Consumer<@Nullable LogPosition> callback;
@@ -48,8 +51,10 @@ public final class DivergenceLookup {
                 ? 0
                 : Math.min(state.lastForcedEpoch(), getFirstEpochOfGeneration());
         RemotePointer pointer = context.controller().getImage().getRemote().getPointer(log.getPartitionId());
-        lostLineageResult = new LogPosition(
-                epoch, Math.min(log.getLogStartOffset(), pointer.isEmpty() ? Long.MAX_VALUE : pointer.startOffset()));
+        long startOffset =
+                Math.min(log.getLogStartOffset(), pointer.isEmpty() ? Long.MAX_VALUE : pointer.startOffset());
+        lostLineageResult =
+                new LogPosition(epoch, Math.max(startOffset, state == null ? 0 : state.getVisibleStartOffset()));
         start(epoch);
     }
 
@@ -99,7 +104,7 @@ public final class DivergenceLookup {
     }
 
     private void searchLineage(int epoch, List<LineageEntry> entries) {
-        if (epoch >= 0 && epoch < lostLineageEpoch && entries.isEmpty()) {
+        if (epoch >= 0 && entries.isEmpty() && (epoch < lostLineageEpoch || wasSkippedAfterRestore(epoch))) {
             callback.accept(lostLineageResult);
             return;
         }
@@ -125,6 +130,15 @@ public final class DivergenceLookup {
             }
         }
         requestLineage(entries.getLast().parentEpoch());
+    }
+
+    /** R16: returns whether a consumer's {@code epoch}, which has no lineage, is from another restore, and this history has skipped it. */
+    private boolean wasSkippedAfterRestore(int epoch) {
+        int restoreEpoch = findLastRestoreEpoch();
+        return forConsumer
+                && restoreEpoch >= 0
+                && epoch > restoreEpoch
+                && epoch - Math.max(restoreEpoch, findEpochEnd(epoch).epoch()) > MAX_UNSTARTED_EPOCH_COUNT;
     }
 
     private boolean isLeaderLineageLost(int epoch, List<LineageEntry> entries) {
@@ -202,8 +216,23 @@ public final class DivergenceLookup {
         if (log.getEpochHistory().isEpochPruned(epoch)) {
             handlePrunedHistory(epoch, Long.MAX_VALUE);
         } else {
-            callback.accept(findEpochEnd(epoch));
+            LogPosition epochEnd = findEpochEnd(epoch);
+            callback.accept(
+                    forConsumer && mayLackRestoredRecords(epoch, epochEnd.epoch()) ? lostLineageResult : epochEnd);
         }
+    }
+
+    /**
+     * R16: returns whether a restore has abandoned {@code epoch}, and a forced election or another restore can lie between
+     * {@code loggedEpoch} and it. No node knows which records of this log those have removed.
+     */
+    private boolean mayLackRestoredRecords(int epoch, int loggedEpoch) {
+        return epoch < findLastRestoreEpoch() && epoch - loggedEpoch >= Generations.FORCED_EPOCH_INCREMENT;
+    }
+
+    private int findLastRestoreEpoch() {
+        PartitionState state = findState();
+        return state == null ? -1 : state.getGaps().findLastRestoreEpoch();
     }
 
     /** An election that was forced before {@code pinnedEpoch} can have removed committed records without leaving a gap. */

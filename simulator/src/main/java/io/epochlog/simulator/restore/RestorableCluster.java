@@ -117,6 +117,22 @@ public final class RestorableCluster {
         recoverControllers();
     }
 
+    /** Restores only the brokers. The controllers recognize the old disks, so the partition has no leader. */
+    public void restoreBrokers(Backup backup) {
+        cluster.getTimeline().recordEvent(null, "restoring the brokers");
+        cluster.getBrokerIds().forEach(brokerId -> simulation.getNode(brokerId).kill());
+        simulation.runForMs(DOWNTIME_MS);
+        for (int brokerId : cluster.getBrokerIds()) {
+            simulation
+                    .getNode(brokerId)
+                    .listDisks()
+                    .forEach(disk -> disk.restoreSnapshot(
+                            Objects.requireNonNull(backup.snapshots().get(disk))));
+            cluster.startNode(brokerId);
+        }
+        waitUntil("the brokers", () -> cluster.getRunningBrokers().size() == 3);
+    }
+
     /** Returns all disks to the backup, which no node can detect. */
     public void rollBackDisks(Backup backup) {
         stopAllNodes("rolling back all disks");

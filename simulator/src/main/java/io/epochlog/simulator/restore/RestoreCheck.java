@@ -290,9 +290,14 @@ public final class RestoreCheck {
         }
         changeSettings(-2);
         awaitOrPurge(false);
-        long startOffset = hasLostObjects || hasPurged
-                ? restorable.getLeaderLog().getLogStartOffset()
-                : restorable.getState().minLogStartOffset();
+        // Like the earliest offset that a client gets, this one is in no gap.
+        long startOffset = restorable
+                .getState()
+                .getGaps()
+                .skipForward(
+                        hasLostObjects || hasPurged
+                                ? restorable.getLeaderLog().getLogStartOffset()
+                                : restorable.getState().minLogStartOffset());
         NavigableMap<Long, String> localValues = client.readRecords(startOffset, true);
         checkTransactions(localValues, startOffset);
         changeSettings(0);

@@ -20,8 +20,8 @@ import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S19: a restored cluster meets the uploads, epochs and producer IDs of the history that it has abandoned. */
 final class RestoredHistoryTest {
@@ -30,6 +30,12 @@ final class RestoredHistoryTest {
     private RestorableCluster restorable;
     private RestoreClient client;
     private final NavigableMap<Long, String> expectedValues = new TreeMap<>();
+
+    enum AbandonedHistory {
+        RESTORE,
+        RESTORE_AND_RECOVERY,
+        FORCED_ELECTION
+    }
 
     @Test
     void secondRestoreRepeatsNoEpochOrProducerId() {
@@ -64,6 +70,7 @@ final class RestoredHistoryTest {
                 .doesNotContainKeys(firstValues.keySet().toArray(Long[]::new));
     }
 
+    /** The backup has no record that a consumer could skip. */
     @Test
     void eachRestoreOfOneBackupBeginsAboveThePreviousOne() {
         startCluster(Map.of(), false);
@@ -76,6 +83,33 @@ final class RestoredHistoryTest {
             assertThat(client.readRecords(position, false)).isEqualTo(values);
             position = values.lastKey() + 1;
         }
+    }
+
+    /** The second restore cannot know whether the first used the same backup, or an older one. */
+    @Test
+    void positionOfEarlierRestoreIsRefused() {
+        startCluster(Map.of(), false);
+        produceRecords(1);
+        Backup backup = restorable.createBackup();
+        restoreBackup(backup);
+
+        for (int count = 0; count < 2; count++) {
+            long position = client.produceRecords(2).lastKey() + 1;
+            restoreBackup(backup);
+            assertThat(client.produceRecords(2).firstKey()).isGreaterThan(position);
+            assertThat(client.fetchOnce(position, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+        }
+    }
+
+    /** Tools subtract a record count from the latest offset. */
+    @Test
+    void positionShortlyBeforeTheEndOfRestoreGapIsServed() {
+        startCluster(Map.of(), false);
+        produceRecords(1);
+        restoreBackup(restorable.createBackup());
+        NavigableMap<Long, String> values = client.produceRecords(2);
+
+        assertThat(client.readRecords(values.lastKey() - 100_000, false)).isEqualTo(values);
     }
 
     @Test
@@ -100,57 +134,79 @@ final class RestoredHistoryTest {
                 .containsOnly(Errors.OFFSET_OUT_OF_RANGE);
     }
 
-    /** The backup does not know how far the later gaps have raised the offsets. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void restoreBeginsAboveGapsOfAbandonedHistory() {
-        long abandonedOffset = Scenario.runSetUp(() -> {
-            startCluster(Map.of(), false);
-            Backup backup = restorable.createBackup();
-            restoreBackup(backup);
-            restoreBackup(restorable.createBackup());
-            long offset = client.produceRecords(1).lastKey();
-            restoreBackup(backup);
-            return offset;
-        });
+    void consumerThatReadOnAfterBackupIsToldItsEnd() {
+        startCluster(Map.of(), false);
+        produceRecords(5);
+        Backup backup = restorable.createBackup();
+        long position = client.produceRecords(5).lastKey() + 1;
+        int consumerEpoch = restorable.getState().epoch();
 
-        assertThat(Scenario.runSetUp(() -> client.produceRecords(1).firstKey())).isGreaterThan(abandonedOffset);
+        restoreBackup(backup);
+        produceRecords(1);
+
+        assertThat(client.fetchOnce(position, consumerEpoch).divergingEpoch().endOffset())
+                .isEqualTo(5);
     }
 
-    @Test
-    void higherEpochSkipsNoRecordOfNewerBackup() {
-        assertThat(findDivergenceAfterRestoreOfNewerBackup(true)).isBetween(0L, 5L);
-    }
-
-    /** The lookup assumes that an epoch without a lineage continues the last lower epoch of the leader's log. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void lowerEpochSkipsNoRecordOfNewerBackup() {
-        assertThat(Scenario.runSetUp(() -> findDivergenceAfterRestoreOfNewerBackup(false)))
-                .isBetween(0L, 5L);
-    }
-
-    /** The backups have 5 and 10 records. Returns the divergence offset of a position from a restore of the older one. */
-    private long findDivergenceAfterRestoreOfNewerBackup(boolean hasHigherEpoch) {
+    /** The backups have 5 and 10 records, and the consumer has read a history with the first 5. */
+    @ParameterizedTest
+    @EnumSource
+    void consumerSkipsNoRecordOfNewerBackup(AbandonedHistory history) {
         startCluster(Map.of(), false);
         produceRecords(5);
         Backup olderBackup = restorable.createBackup();
         produceRecords(5);
         Backup newerBackup = restorable.createBackup();
-        restoreBackup(olderBackup);
-        if (hasHigherEpoch) {
+        if (history == AbandonedHistory.FORCED_ELECTION) {
+            restorable.restoreBrokers(olderBackup);
+            restorable.executeRequest(() -> new ControllerRequest.ForceElection(
+                    restorable.getPartitionId(),
+                    restorable.getState().replicas().getFirst()));
+            restorable.awaitHealth();
+        } else {
+            restoreBackup(olderBackup);
+        }
+        if (history == AbandonedHistory.RESTORE_AND_RECOVERY) {
             restorable.recoverControllers();
             restorable.awaitHealth();
         }
         long position = client.produceRecords(1).lastKey() + 1;
+        assertThat(client.readRecords(0, false)).hasSize(6);
         int consumerEpoch = restorable.getState().epoch();
+
         restoreBackup(newerBackup);
         produceRecords(1);
-        assertThat(consumerEpoch > restorable.getState().epoch()).isEqualTo(hasHigherEpoch);
-        long divergenceOffset =
-                client.fetchOnce(position, consumerEpoch).divergingEpoch().endOffset();
-        assertThat(divergenceOffset).isNotNegative();
-        return divergenceOffset;
+
+        assertThat(consumerEpoch > restorable.getState().epoch())
+                .isEqualTo(history == AbandonedHistory.RESTORE_AND_RECOVERY);
+        assertThat(client.fetchOnce(position, consumerEpoch).divergingEpoch().endOffset())
+                .isBetween(0L, 5L);
+        assertThat(client.fetchOnce(position, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+    }
+
+    /** Both restores need a forced election, and the second skips the consumer's epoch. */
+    @Test
+    void consumerWithSkippedEpochSkipsNoRecordOfNewerBackup() {
+        startCluster(UPLOADS, false);
+        restorable.getBucket().setStopped(true);
+        produceRecords(5);
+        Backup olderBackup = restorable.createBackup();
+        produceRecords(5);
+        Backup newerBackup = restorable.createBackup();
+        restoreBackupWithoutUploads(olderBackup);
+        long position = client.produceRecords(1).lastKey() + 1;
+        int consumerEpoch = restorable.getState().epoch();
+
+        restoreBackupWithoutUploads(newerBackup);
+        produceRecords(1);
+
+        assertThat(consumerEpoch)
+                .isStrictlyBetween(
+                        restorable.getState().getGaps().gaps().getFirst().epoch(),
+                        restorable.getState().epoch());
+        assertThat(client.fetchOnce(position, consumerEpoch).divergingEpoch().endOffset())
+                .isBetween(0L, 5L);
     }
 
     @Test
@@ -576,6 +632,13 @@ final class RestoredHistoryTest {
 
     private void restoreBackup(Backup backup) {
         restorable.restoreBackup(backup);
+        restorable.awaitHealth();
+    }
+
+    private void restoreBackupWithoutUploads(Backup backup) {
+        restorable.restoreBackup(backup);
+        awaitProblem("--ignore-uploads");
+        restorable.forceElection(true);
         restorable.awaitHealth();
     }
 
