@@ -91,7 +91,7 @@ public final class ControllerNode {
                 settings.distribution().snapshotChunkRecords());
         log = logFactory.apply(new LogListener());
         commitLatency = new CommitLatencyCheck(log, runtime.nodeId(), controllerMetrics.resignations);
-        restoredLeader = new RestoredLeaderCheck(log, runtime.nodeId());
+        restoredLeader = new RestoredLeaderCheck(log);
         reachability = new ReachabilityCheck(
                 runtime, log, this::getImage, controlService::listRecentContacts, controllerMetrics.resignations);
     }
@@ -255,7 +255,11 @@ public final class ControllerNode {
         }
         String reason = guard.findInactiveReason();
         controlService.setInactiveReason(reason);
-        if (reason == null) {
+        if (reason == null && log.isPossiblyRestored()) {
+            // R16: a restart can commit the first entry, after which a recovered log no longer counts as just recovered.
+            // The marker must therefore be gone before any follower has that entry.
+            log.clearRestore();
+        } else if (reason == null) {
             activateController(controller);
         } else if (active) {
             active = false;
@@ -288,14 +292,13 @@ public final class ControllerNode {
             return new InitializationMessage.Refused(refusal);
         }
         controlService.setInactiveReason(null);
+        log.clearRestore();
         activateController(activeController);
         return new InitializationMessage.Proposed();
     }
 
     private void activateController(ActiveController controller) {
         active = true;
-        // R16: a restart can commit the first entry, after which a recovered log no longer counts as just recovered.
-        log.clearRestore();
         controller.writeFirstEntry(!guard.isConfirmed(), () -> announceActivation(controller));
     }
 

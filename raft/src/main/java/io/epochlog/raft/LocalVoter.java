@@ -123,7 +123,8 @@ final class LocalVoter implements PeerLink.Listener {
                         context.memberships().isLatestDurable(),
                         context.store().isProven(),
                         context.store().getProofVersions(),
-                        runs.getDurableRunIds()));
+                        runs.getDurableRunIds(),
+ context.store().isPossiblyRestored()));
     }
 
     @Override

@@ -54,11 +54,14 @@ public interface MetadataLog {
     /** Returns whether this node has caught up since it started (R13), and so may answer brokers. */
     boolean isCaughtUp();
 
-    /** R16: returns whether this node has started on copied files or an empty directory since the last {@link #clearRestore}. */
+    /** R16: returns whether this node has started on copied files or an empty directory since the last {@link #clearRestore} became durable. */
     boolean isPossiblyRestored();
 
-    /** Records on the disk that this node's log is not that of a backup. */
+    /** Begins to record on the disk that this node's log is not that of a backup. */
     void clearRestore();
+
+    /** Returns the other voters that have caught up, and do not report {@link #isPossiblyRestored}. */
+    List<Integer> listPeerIdsOnOriginalFiles();
 
     /** Returns the other voters that do not answer this one, or have not joined the quorum since they started, and any voter whose disk is hung. */
     List<Integer> listFailedPeerIds();

@@ -139,6 +139,15 @@ public final class RaftMetadataLog implements MetadataLog {
     }
 
     @Override
+    public List<Integer> listPeerIdsOnOriginalFiles() {
+        return listVoterIds().stream()
+                .filter(id -> id != config.localId()
+                        && voter != null
+                        && voter.getContext().links().hasStatus(id, PeerMessage.Status::isCaughtUpOnOriginalFiles))
+                .toList();
+    }
+
+    @Override
     public List<Integer> listPeerIdsWithoutVersion(int protocolVersion) {
         return listVoterIds().stream()
                 .filter(id -> id != config.localId() && !isJoinedPeer(id, protocolVersion))

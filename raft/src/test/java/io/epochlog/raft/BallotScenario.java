@@ -99,7 +99,7 @@ final class BallotScenario implements PeerLink.Listener {
                         true,
                         true,
                         ProofVersions.EMPTY,
-                        null));
+                        null, false));
     }
 
     @Override

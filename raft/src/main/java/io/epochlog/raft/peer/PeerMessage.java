@@ -41,6 +41,11 @@ public sealed interface PeerMessage {
             return syncing && catchUpState != null && !catchUpState.caughtUp();
         }
 
+        /** Returns whether the sender has caught up, and its files are not known to be a copy. */
+        public boolean isCaughtUpOnOriginalFiles() {
+            return catchUpState != null && catchUpState.caughtUp() && !catchUpState.possiblyRestored();
+        }
+
         public ProofVersions getProofVersions() {
             ProofVersions versions = catchUpState == null ? null : catchUpState.proofVersions();
             return versions == null ? ProofVersions.EMPTY : versions;
@@ -64,6 +69,7 @@ public sealed interface PeerMessage {
      * @param proven see {@code LogProof}
      * @param proofVersions null below protocol version 4
      * @param runIds those that the sender has persisted; null below protocol version 4
+     * @param possiblyRestored whether the sender's files are a copy (R16); false below protocol version 5
      */
     record CatchUpState(
             int fenceTerm,
@@ -74,7 +80,8 @@ public sealed interface PeerMessage {
             boolean membershipDurable,
             @Since(4) boolean proven,
             @Since(4) @Nullable ProofVersions proofVersions,
-            @Since(4) @Nullable RunIds runIds) {}
+            @Since(4) @Nullable RunIds runIds,
+            @Since(5) boolean possiblyRestored) {}
 
     @WireTag(3)
     record Ballot(boolean preVote, int term, LogPosition lastPosition) implements PeerMessage {}

@@ -57,6 +57,7 @@ public final class AsyncStore implements RaftStore {
     private int pendingInstallCount;
     private boolean batchInProgress;
     private boolean possiblyRestored;
+    private boolean clearingRestore;
     private boolean proven;
     private ProofVersions proofVersions = ProofVersions.EMPTY;
     private RunProof runProof = new RunProof(RunIds.EMPTY, RunIds.NONE);
@@ -138,9 +139,10 @@ public final class AsyncStore implements RaftStore {
     }
 
     public void clearRestore() {
-        if (possiblyRestored) {
-            possiblyRestored = false;
+        if (possiblyRestored && !clearingRestore) {
+            clearingRestore = true;
             queueWrite(logFile::clearRestore);
+            runWhenDurable(() -> possiblyRestored = false);
         }
     }
 

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** R16: restored or recovered controllers start with a majority of brokers whose copies lack a change. */
 final class RestoredControllersTest {
@@ -160,9 +159,8 @@ final class RestoredControllersTest {
         assertElectionWithoutFirstBroker();
     }
 
-    /** Both copies have already passed the leadership on, which each repeats only after 30 s. */
+    /** A copy has been waiting as the leader when the original returns. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer() {
         int activeControllerId = Scenario.runSetUp(() -> {
             commitRecordsAndCutPower();
@@ -193,6 +191,24 @@ final class RestoredControllersTest {
             return waitForActivation() >= 0;
         });
         assertThat(isActive).isTrue();
+    }
+
+    /** Only the followers have synced the first entry, and none knows that it is committed. */
+    @Test
+    void powerLossBeforeTheLeaderSyncsItsFirstEntryNeedsNoSecondRecovery() {
+        recoverWithEmptiedBroker();
+        int leaderId = scenario.cluster.findActiveControllerId();
+        scenario.getNode(leaderId).stallLoops("raft", 1_000);
+        CONTROLLER_IDS.stream()
+                .filter(nodeId -> nodeId != leaderId)
+                .forEach(nodeId -> scenario.simulation.getNetwork().blockLink(nodeId, leaderId));
+        scenario.runForMs(100);
+        assertThat(scenario.getImage().getHistory().getActivationId()).isZero();
+        CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).losePower());
+        scenario.simulation.getNetwork().unblockAllLinks();
+
+        startNodes(CONTROLLER_IDS);
+        assertThat(waitForActivation()).isPositive();
     }
 
     @Test
@@ -340,13 +356,17 @@ final class RestoredControllersTest {
                 .forEach(nodeId -> scenario.getNode(nodeId).losePower());
     }
 
-    private void cutPowerAtFirstActivationAfterRecovery() {
+    private void recoverWithEmptiedBroker() {
         commitRecordsAndCutPower();
         scenario.cluster.restoreControllers(Map.of());
         scenario.getNode(A).getDisk().wipe();
         startNodes(List.of(A, B, C));
         scenario.runForMs(100);
         recoverMetadata();
+    }
+
+    private void cutPowerAtFirstActivationAfterRecovery() {
+        recoverWithEmptiedBroker();
         scenario.waitUntil(() -> scenario.getImage().getHistory().getActivationId() != 0);
         CONTROLLER_IDS.forEach(nodeId -> scenario.getNode(nodeId).losePower());
     }
