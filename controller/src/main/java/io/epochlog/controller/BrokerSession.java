@@ -83,6 +83,11 @@ final class BrokerSession {
                     controller.getBalancer().recordRebuild(identity);
                 }
             }
+            case BrokerMessage.ReportCutLink(BrokerIncarnation leader) -> {
+                if (identity != null && controller.getCommittedState().getImage().isLive(leader)) {
+                    controller.getBalancer().recordCutLink(identity, leader);
+                }
+            }
             case BrokerMessage.ReportLoad(LoadReport report) -> {
                 if (identity != null) {
                     controller.recordLoad(identity, report);

@@ -8,6 +8,7 @@ import io.epochlog.controller.health.FailureDetector;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.ControllerError;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +28,8 @@ public final class LeaderBalancer {
 
     /** If every broker is saturated, the even distribution is still the best one. */
     private static final long MAX_ROUND_PAUSE_MS = 8_000;
+
+    private static final long CUT_LINK_TIMEOUT_MS = 3 * ControllerChannel.CUT_LINK_REPORT_INTERVAL_MS;
 
     private final LeaderElections elections;
     private final FailureDetector detector;
@@ -59,6 +62,7 @@ public final class LeaderBalancer {
             if (receiver.roundDue
                     && receiver.window.canMoveWithTopic(cursor)
                     && partition.isEpochStarted()
+                    && partition.isr().stream().noneMatch(receiver.cutLinkExpiryMsByFollower::containsKey)
                     && detector.isHealthyFor(preferredId, settings.delayMs())
                     && !detector.hasJustHandedOver(preferredId)
                     && !detector.isDiskFull(preferredId, partition.getShardIndex(preferredId))
@@ -81,6 +85,14 @@ public final class LeaderBalancer {
     public void recordRebuild(BrokerIncarnation broker) {
         receivers.computeIfAbsent(broker, _ -> new Receiver()).rebuildExpiryMs =
                 detector.getObservedMs() + ROUND_PAUSE_MS;
+    }
+
+    /** Notes that {@code follower} does not reach {@code leader}, which would stall writes and then remove it from the ISR. */
+    public void recordCutLink(BrokerIncarnation follower, BrokerIncarnation leader) {
+        receivers
+                .computeIfAbsent(leader, _ -> new Receiver())
+                .cutLinkExpiryMsByFollower
+                .put(follower, detector.getObservedMs() + CUT_LINK_TIMEOUT_MS);
     }
 
     public void electPreferredLeader(WriteBatch batch, PartitionId partitionId) {
@@ -106,6 +118,7 @@ public final class LeaderBalancer {
 
     private final class Receiver {
         private final MoveWindow window = new MoveWindow(8, settings.movesPerBroker(), /* growthDivisor= */ 1);
+        private final Map<BrokerIncarnation, Long> cutLinkExpiryMsByFollower = new HashMap<>();
         private long nextRoundMs;
         private long deadlineMs;
         private long rebuildExpiryMs;
@@ -116,6 +129,7 @@ public final class LeaderBalancer {
 
         void beginRound(WriteBatch batch) {
             window.beginRound(batch);
+            cutLinkExpiryMsByFollower.values().removeIf(expiryMs -> expiryMs <= detector.getObservedMs());
             roundDue = detector.getObservedMs() >= Math.max(nextRoundMs, rebuildExpiryMs);
             if (detector.getObservedMs() < saturationEndMs) {
                 window.shrinkRound();

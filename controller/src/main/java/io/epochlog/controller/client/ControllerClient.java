@@ -249,6 +249,11 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     @Override
+    public void reportCutLink(BrokerIncarnation leader) {
+        sendAdvisory(new BrokerMessage.ReportCutLink(leader), FeatureVersion.V5);
+    }
+
+    @Override
     public void sendLoadReport(LoadReport report) {
         shardReports.addLoadReport(0, report);
     }

@@ -135,6 +135,11 @@ public final class ShardChannel implements ControllerChannel {
     }
 
     @Override
+    public void reportCutLink(BrokerIncarnation leader) {
+        sendAsIncarnation(() -> client.reportCutLink(leader));
+    }
+
+    @Override
     public void reportWallClock(long timeMs) {
         sendAsIncarnation(() -> client.reportWallClock(timeMs));
     }

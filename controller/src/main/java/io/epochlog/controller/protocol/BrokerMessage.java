@@ -1,5 +1,6 @@
 package io.epochlog.controller.protocol;
 
+import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ClientLoadReport;
@@ -155,6 +156,11 @@ public sealed interface BrokerMessage {
     @WireTag(910)
     @Since(5)
     record ReportClientLoad(ClientLoadReport report) implements BrokerMessage {}
+
+    /** Repeated while the sender does not reach {@code leader}, and suspends the return of their common partitions to it. */
+    @WireTag(931)
+    @Since(5)
+    record ReportCutLink(BrokerIncarnation leader) implements BrokerMessage {}
 
     /**
      * R11: the time by which the broker expires records, or {@code Long.MAX_VALUE} if its clocks disagree. Repeated from the

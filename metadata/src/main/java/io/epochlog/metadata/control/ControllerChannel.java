@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A broker's link to the controllers. All calls and callbacks happen on the state thread, never nested. */
 public interface ControllerChannel {
+    /** The interval of {@link #reportCutLink} while a link stays cut. */
+    long CUT_LINK_REPORT_INTERVAL_MS = 1_000;
+
     /** R10: for this long after {@link #getLastConfirmationMs}, a leader answers Fetch without confirming its leadership. */
     long RECENT_CONFIRMATION_MS = 800;
 
@@ -40,6 +43,9 @@ public interface ControllerChannel {
 
     /** Tells the controller that this broker is copying its replicas now, and has no capacity for leadership. It may be lost. */
     default void reportRebuild() {}
+
+    /** Tells the controller that this broker's followers do not reach {@code leader}. It may be lost. */
+    default void reportCutLink(BrokerIncarnation leader) {}
 
     /** Like {@link #sendFollowerReport}. */
     default void sendLoadReport(LoadReport report) {}

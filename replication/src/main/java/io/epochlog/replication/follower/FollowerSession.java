@@ -3,6 +3,7 @@ package io.epochlog.replication.follower;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.common.ClockExchange;
 import io.epochlog.replication.common.PeerShard;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The follower's end of the session with one shard of a leader incarnation. It carries all their common partitions, and reconnects
- * while any remain. Credit for more records is granted as earlier ones become durable.
+ * while any remain, or its link is cut. Credit for more records is granted as earlier ones become durable.
  */
 final class FollowerSession {
     private static final Codec<LogSnapshot> SNAPSHOT_CODEC = Codec.deriveFrom(LogSnapshot.class);
@@ -60,7 +61,9 @@ final class FollowerSession {
     private final IntSupplier sessionCount;
     private final RebuildReporter rebuildReporter;
     private @Nullable Link link;
+    private final long startMs;
     private int nextHandle;
+    private long nextCutLinkReportMs = Long.MIN_VALUE;
     private long closeMs;
     private long sharedWindowEndMs = Long.MIN_VALUE;
     private long lastContactMs = Long.MIN_VALUE / 2;
@@ -75,6 +78,7 @@ final class FollowerSession {
         this.context = context;
         leader = peer.broker();
         leaderShardIndex = peer.shardIndex();
+        startMs = context.clock().getActiveMs();
         fetchTask = new PacedTask(context.getLoop(), 0, this::sendFetch);
         connect();
     }
@@ -101,6 +105,13 @@ final class FollowerSession {
         return closedByLeader
                 && !followers.isEmpty()
                 && context.clock().getActiveMs() - closeMs < ReplicationSettings.ELECTION_TIMEOUT_MS;
+    }
+
+    /** Returns whether the leader has been silent for the stall timeout, although the controller hears it. */
+    boolean isLinkCut() {
+        return context.clock().getActiveMs() - Math.max(startMs, lastContactMs)
+                        > context.settings().stallTimeoutMs()
+                && context.controller().getImage().isLive(leader);
     }
 
     Collection<Follower> getFollowers() {
@@ -140,6 +151,10 @@ final class FollowerSession {
 
     void handleTick() {
         long nowMs = context.clock().getActiveMs();
+        if (nowMs >= nextCutLinkReportMs && isLinkCut()) {
+            nextCutLinkReportMs = nowMs + ControllerChannel.CUT_LINK_REPORT_INTERVAL_MS;
+            context.controller().reportCutLink(leader);
+        }
         if (link != null && nowMs - link.lastReceiveMs > context.settings().stallTimeoutMs() * 3 / 2) {
             disconnect();
         }

@@ -77,7 +77,8 @@ public final class FollowerSet {
         selectClockPeer();
         for (Iterator<FollowerSession> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
             FollowerSession session = iterator.next();
-            if (session.getFollowers().isEmpty() && !session.equals(sessions.get(clockPeer))) {
+            // Only a session that keeps connecting can tell when leadership may return over a cut link.
+            if (session.getFollowers().isEmpty() && !session.isLinkCut() && !session.equals(sessions.get(clockPeer))) {
                 session.disconnect();
                 iterator.remove();
             } else {

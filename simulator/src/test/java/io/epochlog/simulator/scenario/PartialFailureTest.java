@@ -273,25 +273,26 @@ final class PartialFailureTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void leadershipDoesNotReturnToTheEndOfACutLink() {
-        boolean hasReturned = Scenario.runSetUp(() -> {
-            NodeSettings base = NodeSettings.FIXED_LEADERS;
-            ClusterScenario scenario = new ClusterScenario(
-                    3,
-                    List.of(ASSIGNMENT),
-                    new NodeSettings(
-                            base.storage(),
-                            base.replication(),
-                            base.kafkaApi(),
-                            ControllerSettings.DEFAULTS,
-                            base.raft()),
-                    Map.of("min.insync.replicas", "3"));
-            scenario.partitionNode(A, List.of(B));
-            scenario.awaitLeader(2, C);
-            return scenario.simulation.tryRunUntil(() -> scenario.getLeaderId() == A, Scenario.TIMEOUT_MS);
-        });
-        assertThat(hasReturned).isFalse();
+    void leadershipReturnsToTheEndOfACutLinkOnlyOnceThatLinkWorks() {
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        ClusterScenario scenario = new ClusterScenario(
+                3,
+                List.of(ASSIGNMENT),
+                new NodeSettings(
+                        base.storage(), base.replication(), base.kafkaApi(), ControllerSettings.DEFAULTS, base.raft()),
+                Map.of("min.insync.replicas", "3"));
+        scenario.partitionNode(A, List.of(B));
+        scenario.awaitLeader(2, C);
+        assertThat(scenario.simulation.tryRunUntil(() -> scenario.getLeaderId() != C, 60_000))
+                .isFalse();
+
+        scenario.getNode(scenario.cluster.findActiveControllerId()).kill();
+        assertThat(scenario.simulation.tryRunUntil(() -> scenario.getLeaderId() != C, 30_000))
+                .isFalse();
+        scenario.commitRecords(C, 1);
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.awaitLeader(3, A);
     }
 
     @Test
