@@ -9,7 +9,8 @@ MAX_INCARNATION = 4
 MEMBER_INCARNATION = 2
 WEAKENINGS = ["timeout", "closed-connection", "any-registration", "same-directory", "successor-report", "exit-without-token",
               "declaration-covers-predecessors", "all-members-replaced"]
-ELECTION_WEAKENINGS = ["election-ignores-moves", "later-restart-clears-move"]
+ELECTION_WEAKENINGS = ["election-ignores-moves", "later-restart-clears-move", "stop-recorded-while-serving",
+                       "stop-record-of-any-process"]
 
 
 class Broker(NamedTuple):
@@ -20,6 +21,7 @@ class Broker(NamedTuple):
     ended_range: tuple = (0, 1)  # the controller's evidence, as in IncarnationRange
     has_member_report: bool = False
     running_on_latest_host: frozenset = frozenset([MEMBER_INCARNATION])
+    stop_records: frozenset = frozenset([1])  # the incarnations whose stop is on some disk or copy
     moved_incarnation: int = 0  # the latest that began on another host while its predecessor was not known to have ended
 
     def add_evidence(self, start, end):
@@ -36,6 +38,8 @@ def list_steps(broker, weakening):
             running=broker.running - {incarnation}, running_on_latest_host=broker.running_on_latest_host - {incarnation})
         yield f"{incarnation} dies with its watchdog", stopped
         yield f"{incarnation} is killed", stopped._replace(exit_reports=broker.exit_reports | {incarnation})
+        stopping = broker if weakening == "stop-recorded-while-serving" else stopped
+        yield f"{incarnation} records its stop", stopping._replace(stop_records=broker.stop_records | {incarnation})
         is_member = incarnation == MEMBER_INCARNATION or weakening == "successor-report"
         yield f"{incarnation} reports the deletion", broker._replace(
             informed=broker.informed | {incarnation}, has_member_report=broker.has_member_report or is_member)
@@ -55,6 +59,8 @@ def list_steps(broker, weakening):
                 **successor, moved_incarnation=0 if weakening == "later-restart-clears-move" else broker.moved_incarnation)
         if latest not in broker.running:
             yield "proven restart", latest_ended._replace(**successor)
+        if latest in broker.stop_records or weakening == "stop-record-of-any-process":
+            yield "start on another host with a stop record", latest_ended._replace(**successor)
         if latest not in range(*broker.ended_range):
             successor["moved_incarnation"] = latest + 1
         yield "start on an empty disk", (latest_ended if weakening == "any-registration" else broker)._replace(**successor)

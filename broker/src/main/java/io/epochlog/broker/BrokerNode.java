@@ -39,6 +39,7 @@ public final class BrokerNode {
     private final BrokerShard firstShard;
     private final ClientLoadMonitor clientLoad;
     private final Consumer<BrokerNode> onStarted;
+    private @Nullable IncarnationCycle incarnationCycle;
     private @Nullable RestartProgress restartProgress;
 
     private BrokerNode(
@@ -108,14 +109,15 @@ public final class BrokerNode {
         return clientLoad.evictIdleConnection();
     }
 
-    /** Hands over leaderships and leaves ISRs, then runs {@code onReady} to end the process. */
+    /** Hands over leaderships, leaves ISRs and stops serving, then runs {@code onReady} to end the process. */
     public void prepareStop(Runnable onReady) {
         prepareStop(() -> {}, onReady);
     }
 
     /** Also runs {@code portCloser} before it disconnects the clients, which would otherwise reconnect. */
     public void prepareStop(Runnable portCloser, Runnable onReady) {
-        new GracefulStop(loop, controller, shards, portCloser, onReady).start();
+        IncarnationCycle cycle = Objects.requireNonNull(incarnationCycle);
+        new GracefulStop(loop, controller, shards, portCloser, () -> cycle.stopServing(onReady)).start();
     }
 
     /** The other shards begin and end an incarnation a moment after shard 0. */
@@ -198,6 +200,7 @@ public final class BrokerNode {
                 firstShard.getRuntime(), controller.getDecoderLoop(), ObservedLineages.MAX_ENTRY_COUNT);
         controller.setDecoderListener(observedLineages::applyUpdate);
         IncarnationCycle cycle = new IncarnationCycle(shards, controller, observedLineages);
+        incarnationCycle = cycle;
 
         SortedMap<Integer, KafkaApi> kafkaApis = new TreeMap<>();
         listShardIndexes()

@@ -29,6 +29,7 @@ final class IncarnationCycle {
     private final ObservedLineages observedLineages;
     private boolean registering = true;
     private boolean registrationDue;
+    private boolean stopped;
 
     /** The first registration begins with {@link #register}. */
     IncarnationCycle(ShardSet shards, ControllerClient controller, ObservedLineages observedLineages) {
@@ -40,7 +41,7 @@ final class IncarnationCycle {
 
     void registerAgain() {
         registrationDue = true;
-        if (!registering) {
+        if (!registering && !stopped) {
             register();
         }
     }
@@ -51,6 +52,12 @@ final class IncarnationCycle {
             registrationDue = false;
             shards.callShards(IncarnationCycle::collectEvidence, this::sendRegistration);
         });
+    }
+
+    /** R8: ends the last incarnation of this process, and only then records that on the disk. */
+    void stopServing(Runnable onStopped) {
+        stopped = true;
+        shards.awaitShards(IncarnationCycle::stopShard, () -> controller.recordStop(onStopped));
     }
 
     private static void stopShard(BrokerShard shard, Runnable onIdle) {
@@ -101,6 +108,9 @@ final class IncarnationCycle {
     }
 
     private void beginServing(BrokerIncarnation identity) {
+        if (stopped) {
+            return;
+        }
         if (registrationDue) {
             register();
         } else {

@@ -70,6 +70,7 @@ public final class ControllerClient implements ControllerChannel {
     private final UUID processId;
     private final ControllerLinks links;
     private final MetadataStore store;
+    private final StopRecord stopRecord;
     private final Metrics.Counter recoveryCounter;
     private final EventLoop decoderLoop;
     private final DecoderQueue decoder;
@@ -131,6 +132,7 @@ public final class ControllerClient implements ControllerChannel {
         links = new ControllerLinks(runtime.network(), controllers, settings, new LinkListener());
         this.controllers = links.getEndpoints();
         store = new MetadataStore(runtime, this::reportPersistence);
+        stopRecord = new StopRecord(runtime.disk(), store);
         logStartWaiters = new LogStartWaiters(store, links);
         decoderLoop = runtime.threads().startLoop("decoder");
         decoder = new DecoderQueue(runtime.loop(), decoderLoop);
@@ -178,6 +180,11 @@ public final class ControllerClient implements ControllerChannel {
     /** R16: {@code listener} runs when a recovery has ended this incarnation, and must lead to a call of {@link #register}. */
     public void setRecoveryListener(Runnable listener) {
         recoveryListener = listener;
+    }
+
+    /** See {@link StopRecord#addProcess}. Call only once no shard serves, and none ever will again. */
+    public void recordStop(Runnable onComplete) {
+        stopRecord.addProcess(processId, onComplete);
     }
 
     public EventLoop getDecoderLoop() {
@@ -436,7 +443,7 @@ public final class ControllerClient implements ControllerChannel {
                     Objects.requireNonNull(attempt.reports().get(0)),
                     wasRegistered,
                     runtime.proofDirectory().getHostId(),
-                    attempt.reports().tailMap(1)));
+                    attempt.reports().tailMap(1), stopRecord.getProcessIds()));
         }
     }
 

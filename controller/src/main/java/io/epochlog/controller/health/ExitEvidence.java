@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Knows which incarnations can acknowledge no more writes. The only evidence is the watchdog's exit report, the process's own
- * next registration, a proven restart, or an operator's declaration. A timeout, a closed or refused connection, and another
+ * next registration or record of its stop, a proven restart, or an operator's declaration. A timeout, a closed or refused connection, and another
  * process's registration are none: a partition, a proxy or a replacement causes the same. Confined to the state thread.
  */
 public final class ExitEvidence {
@@ -60,6 +60,7 @@ public final class ExitEvidence {
         IncarnationRange range = getEndedRange(state, successor.brokerId());
         return sameProcess
                         || previous.declaredLost()
+                        || message.stoppedProcessIds().contains(processId)
                         || message.report().provenProcessIds().contains(processId)
                 ? range.mergeRange(new IncarnationRange(recovered ? 0 : incarnation, incarnation + 1))
                 : range;

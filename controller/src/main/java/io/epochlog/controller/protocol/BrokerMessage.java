@@ -54,6 +54,7 @@ public sealed interface BrokerMessage {
      * @param wasRegistered whether this process has acted as an earlier incarnation, which it has given up
      * @param hostId see {@link io.epochlog.runtime.disk.ProofDirectory#getHostId}
      * @param furtherReports those of the online shards above 0, by shard index; {@code report} is that of shard 0
+     * @param stoppedProcessIds earlier processes that have recorded their clean stop on the disk of shard 0
      */
     @WireTag(2)
     record Register(
@@ -64,12 +65,13 @@ public sealed interface BrokerMessage {
             DiskReport report,
             @Since(4) boolean wasRegistered,
             @Since(4) @Nullable String hostId,
-            @Since(4) Map<Integer, DiskReport> furtherReports)
+            @Since(4) Map<Integer, DiskReport> furtherReports,
+ @Since(5) List<UUID> stoppedProcessIds)
             implements BrokerMessage {
         /** Creates the first registration of a process. */
         public Register(
                 UUID processId, int sequence, long previousIncarnation, BrokerProfile profile, DiskReport report) {
-            this(processId, sequence, previousIncarnation, profile, report, false, null, Map.of());
+            this(processId, sequence, previousIncarnation, profile, report, false, null, Map.of(), List.of());
         }
 
         public SortedMap<Integer, DiskReport> getReportsByShard() {
