@@ -1,4 +1,4 @@
-# Controllers with restore markers wait for an emptied broker (partly open)
+# Controllers with restore markers wait for an emptied broker
 
 **Found by** the simulator, on 0.3.1.
 
@@ -12,12 +12,14 @@
 **Fix** of the second case, which seed 385 also showed in the test suite. A leader clears its marker once it may act, before it writes its first entry. It needs no
 less evidence than before, and a copy of those files is still recognized by their creation time. Seed 385 passes with it.
 
-By reading, a power loss between the sync of that entry and the replacement of the marker still needs the second recovery. A further sync for it was written, and
-withdrawn without a test.
+That left a window (row H20): followers could sync the first entry before the leader had replaced its marker. A sync in the leader's own
+write order would not close it, because the leader sends an entry before it syncs it. The leader now becomes active only once the replacement is durable.
 
-**Not fixed** for the first case. A shorter interval only shortens the wait, and a leader must last 10 s to log why it waits if all controllers are restored.
+**Fix** of the first case (row T10). A shorter interval would only have shortened the wait, and a leader must last 10 s to log why it waits if all controllers are restored.
+Each status now says whether its sender's files are a copy, so the leader passes the leadership only to a controller with original files, and the interval is gone.
+A peer of an earlier release counts as original, and passes the leadership back at most once in 30 s.
 
-**Test.** In `RestoredControllersTest`, `powerLossAtTheFirstActivationNeedsNoSecondRecovery`. `secondRecoveryEndsTheWaitForAnEmptiedBroker` shows that a backup from that
-moment still waits. `controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer` is expected to fail.
+**Test.** In `RestoredControllersTest`, `powerLossAtTheFirstActivationNeedsNoSecondRecovery`, `powerLossBeforeTheLeaderSyncsItsFirstEntryNeedsNoSecondRecovery` and
+`controllerOnItsOriginalFilesBecomesActiveSoonAfterAFailedTransfer`. `secondRecoveryEndsTheWaitForAnEmptiedBroker` shows that a backup from that moment still waits.
 
-**Cost.** None.
+**Cost.** One sync and one tick before the first activation on copied or recovered files.

@@ -84,7 +84,8 @@ final class BrokerSession {
                 }
             }
             case BrokerMessage.ReportCutLink(BrokerIncarnation leader) -> {
-                if (identity != null && controller.getCommittedState().getImage().isLive(leader)) {
+                if (identity != null
+                        && controller.getCommittedState().getImage().isLive(leader)) {
                     controller.getBalancer().recordCutLink(identity, leader);
                 }
             }

@@ -256,7 +256,8 @@ public final class ControllerNode {
         String reason = guard.findInactiveReason();
         controlService.setInactiveReason(reason);
         if (reason == null && log.isPossiblyRestored()) {
-            // R16: a restart can commit the first entry, after which a recovered log no longer counts as just recovered.
+            // R16: a restart can commit the first entry, after which a recovered log no longer counts as just
+            // recovered.
             // The marker must therefore be gone before any follower has that entry.
             log.clearRestore();
         } else if (reason == null) {

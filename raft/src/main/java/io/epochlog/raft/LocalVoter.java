@@ -124,7 +124,7 @@ final class LocalVoter implements PeerLink.Listener {
                         context.store().isProven(),
                         context.store().getProofVersions(),
                         runs.getDurableRunIds(),
- context.store().isPossiblyRestored()));
+                        context.store().isPossiblyRestored()));
     }
 
     @Override

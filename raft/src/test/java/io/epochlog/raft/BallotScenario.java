@@ -99,7 +99,8 @@ final class BallotScenario implements PeerLink.Listener {
                         true,
                         true,
                         ProofVersions.EMPTY,
-                        null, false));
+                        null,
+                        false));
     }
 
     @Override

@@ -102,7 +102,8 @@ class ParserFuzzTest {
                         true,
                         true,
                         ProofVersions.EMPTY.incrementVersion(1),
-                        RunIds.EMPTY.addRun(1, 7), true)));
+                        RunIds.EMPTY.addRun(1, 7),
+                        true)));
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 50_000; iteration++) {
             try {

@@ -1,6 +1,8 @@
 package io.epochlog.simulator;
 
+import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.cluster.SimulatedCluster;
@@ -9,6 +11,8 @@ import io.epochlog.testkit.SimulatedNetwork;
 import io.epochlog.testkit.Simulation;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R8: starts all brokers on snapshots that only their proof files contradict, so that no partition may elect a leader. The true
@@ -36,9 +40,7 @@ record ProvenRollback(SimulatedCluster cluster) {
                 var _ = restartOnSnapshots(trueDisks);
             });
         });
-        for (int delayMs = 2 * RETURN_DELAY_MS; delayMs < DURATION_MS; delayMs += ELECTION_INTERVAL_MS) {
-            simulation.scheduleMs(delayMs, this::forceElections);
-        }
+        simulation.scheduleMs(2 * RETURN_DELAY_MS, this::forceElections);
     }
 
     private Map<SimulatedDisk, SimulatedDisk.Snapshot> captureSnapshots() {
@@ -67,14 +69,26 @@ record ProvenRollback(SimulatedCluster cluster) {
     private void forceElections() {
         for (Topic topic : cluster.getImage().getTopics()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
-                PartitionId partitionId = new PartitionId(topic.id(), index);
-                if (topic.partitions().get(index).leader() == null) {
-                    cluster.sendRequest(
-                            cluster.getBrokerIds().getFirst(),
-                            new ControllerRequest.ForceElection(partitionId, -1),
-                            reply -> cluster.getTimeline().recordEvent(partitionId, "forced election: " + reply));
+                PartitionState state = topic.partitions().get(index);
+                if (state.leader() == null) {
+                    repeatElection(new PartitionId(topic.id(), index), state.lastStart());
                 }
             }
         }
+    }
+
+    /** A request is refused or lost while a replica restarts, so it is repeated until an epoch after {@code lastStart} has started. */
+    private void repeatElection(PartitionId partitionId, @Nullable LineageEntry lastStart) {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        if (state != null && !Objects.equals(state.lastStart(), lastStart)) {
+            return;
+        }
+        if (state != null && state.leader() == null) {
+            cluster.sendRequest(
+                    cluster.getBrokerIds().getFirst(),
+                    new ControllerRequest.ForceElection(partitionId, -1),
+                    reply -> cluster.getTimeline().recordEvent(partitionId, "forced election: " + reply));
+        }
+        cluster.getSimulation().scheduleMs(ELECTION_INTERVAL_MS, () -> repeatElection(partitionId, lastStart));
     }
 }

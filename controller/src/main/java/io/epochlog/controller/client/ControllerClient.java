@@ -443,7 +443,8 @@ public final class ControllerClient implements ControllerChannel {
                     Objects.requireNonNull(attempt.reports().get(0)),
                     wasRegistered,
                     runtime.proofDirectory().getHostId(),
-                    attempt.reports().tailMap(1), stopRecord.getProcessIds()));
+                    attempt.reports().tailMap(1),
+                    stopRecord.getProcessIds()));
         }
     }
 

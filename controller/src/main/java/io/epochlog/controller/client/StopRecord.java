@@ -63,7 +63,8 @@ final class StopRecord {
 
     private boolean tryWriteFile(List<Entry> entries) {
         try {
-            RecordFile.replaceFile(disk, PATH, CODEC, FeatureVersion.V5, entries).close();
+            RecordFile.replaceFile(disk, PATH, CODEC, FeatureVersion.V5, entries)
+                    .close();
             return true;
         } catch (IOException e) {
             LOG.warn(

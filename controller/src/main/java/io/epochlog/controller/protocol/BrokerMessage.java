@@ -66,7 +66,7 @@ public sealed interface BrokerMessage {
             @Since(4) boolean wasRegistered,
             @Since(4) @Nullable String hostId,
             @Since(4) Map<Integer, DiskReport> furtherReports,
- @Since(5) List<UUID> stoppedProcessIds)
+            @Since(5) List<UUID> stoppedProcessIds)
             implements BrokerMessage {
         /** Creates the first registration of a process. */
         public Register(
