@@ -13,5 +13,15 @@ docs/internals/partial-failures.md has both executions.
 
 **Cost.** None. No record is lost.
 
-**Attempts and remainder.** Only a weaker R3 would help: start once every ISR member has the entry, and report it later. A forced
-election could then meet an epoch without a lineage, which costs records. It was not built.
+**Attempts.** `experiments/quorum-loss/leader_move_model.py` tries each way to write without the controller's reply (row H1):
+
+| Rule | Shortest violation |
+|---|---|
+| R3: wait for the commit | None, and no write |
+| The old leader resumes its epoch | The start was committed, so the lineage excludes an acknowledged record |
+| The new leader starts once its whole ISR has the entry | Both are lost, and a replica outside the ISR is forced. It keeps the old leader's unacknowledged record at an offset where the new epoch acknowledged another, and no lineage tells consumers |
+| The same, and a forced leader truncates to its high watermark | It discards an acknowledged record that it holds, and that R3 keeps |
+
+The last two are one argument. The forced replica and the controllers have the same state whether its tail was acknowledged in the old epoch or replaced in
+the new one, so only a committed start offset tells what to keep. These two rules do harm only in a forced election. They were not built, because that
+election would lose records that it keeps today.

@@ -83,14 +83,30 @@ class MetadataHistoryTest {
                 .isTrue();
     }
 
+    /** Elections have waited for the first disk, so it can hold the only copy of records, and must not be emptied. */
+    @Test
+    void prunedImageWithTheAcceptanceHasTheStampOfOneWithout() {
+        MetadataImage accepted = acceptBroker(activateController(backup, 22, 6));
+        MetadataImage descendant = addActivations(accepted, MetadataHistory.MAX_ACTIVATION_COUNT);
+        MetadataImage sibling = addActivations(activateController(backup, 33, 6), MetadataHistory.MAX_ACTIVATION_COUNT);
+
+        assertThat(descendant.getStamp()).isEqualTo(sibling.getStamp());
+        assertThat(accepted.getGenerationHistory().isAbandoned(1, descendant.getStamp()))
+                .isFalse();
+    }
+
     private boolean isAbandonedAfterActivations(int activationCount) {
-        MetadataImage foreign = backup;
-        for (int count = 0; count < activationCount; count++) {
-            foreign = activateController(foreign, 100 + count, foreign.getIndex() + 1);
-        }
         return acceptBroker(activateController(backup, 22, 6))
                 .getGenerationHistory()
-                .isAbandoned(1, foreign.getStamp());
+                .isAbandoned(1, addActivations(backup, activationCount).getStamp());
+    }
+
+    private static MetadataImage addActivations(MetadataImage firstImage, int activationCount) {
+        MetadataImage image = firstImage;
+        for (int count = 0; count < activationCount; count++) {
+            image = activateController(image, 100 + count, image.getIndex() + 1);
+        }
+        return image;
     }
 
     private static MetadataImage acceptBroker(MetadataImage image) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios of R14 on a whole cluster. */
 final class DamageTest {
@@ -96,8 +97,24 @@ final class DamageTest {
         assertDamagedBatchIsDiscarded();
     }
 
-    /** The unacknowledged batch before the damaged one remains only if the next leader has it. */
-    private void assertDamagedBatchIsDiscarded() {
+    @Test
+    @ExpectedToFail(
+            value = "rebooted followers may be on snapshots that lack the batch although it was acknowledged",
+            withExceptions = AssertionError.class)
+    void leaderDiscardsDamagedBatchThatNoRebootedFollowerReceived() {
+        boolean isHealthy = Scenario.runSetUp(() -> {
+            damageUncommittedBatch();
+            List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+            scenario.cluster.listNodeIds().forEach(scenario.cluster::startNode);
+            scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0
+                    && scenario.getState().isEpochStarted()
+                    && scenario.getNode(A).getMetrics().readGauge("storage_damaged_ranges") > 0);
+            return scenario.simulation.tryRunUntil(scenario.cluster::isHealthy, Scenario.TIMEOUT_MS);
+        });
+        assertThat(isHealthy).isTrue();
+    }
+
+    private void damageUncommittedBatch() {
         commitBatches(2);
         stopControllers();
         scenario.partitionNode(A, List.of(B, C));
@@ -106,6 +123,11 @@ final class DamageTest {
         checkpointAndRestart(REPLICA_IDS);
         flipBit(A, Scenario.PARTITION_ID, 3);
         scenario.simulation.getNetwork().unblockAllLinks();
+    }
+
+    /** The unacknowledged batch before the damaged one remains only if the next leader has it. */
+    private void assertDamagedBatchIsDiscarded() {
+        damageUncommittedBatch();
         // The first proven member that reports is elected.
         scenario.cluster.getControllerIds().forEach(scenario.cluster::startNode);
         scenario.waitUntil(() -> scenario.cluster.findActiveControllerId() >= 0);
@@ -368,7 +390,18 @@ final class DamageTest {
     }
 
     @Test
-    void deletingRecordWithoutAnyCopyLetsReplicasRebuild() {
+    @ExpectedToFail(
+            value = "a replica cannot hold a range that it has never copied",
+            withExceptions = AssertionError.class)
+    void replicasRebuildPastABatchWithoutAnyCopy() {
+        long logEndOffset = Scenario.runSetUp(() -> {
+            loseEveryCopyOfOneBatch();
+            return scenario.getLog(B).getLogEndOffset();
+        });
+        assertThat(logEndOffset).isEqualTo(6);
+    }
+
+    private void loseEveryCopyOfOneBatch() {
         commitBatches(6);
         restartWithEmptyCaches(REPLICA_IDS);
         flipBit(A, Scenario.PARTITION_ID, 2);
@@ -378,6 +411,11 @@ final class DamageTest {
         }
         scenario.startBrokers(B, C);
         scenario.runForMs(10_000);
+    }
+
+    @Test
+    void deletingRecordWithoutAnyCopyLetsReplicasRebuild() {
+        loseEveryCopyOfOneBatch();
         assertThat(REPLICA_IDS)
                 .map(brokerId -> scenario.getLog(brokerId).getLogEndOffset())
                 .containsExactly(6L, 2L, 2L);

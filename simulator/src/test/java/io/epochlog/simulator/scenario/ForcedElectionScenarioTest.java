@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each case A and B have committed offsets 0 to 7, and C, which holds 0 to 2, is forced to lead. */
 final class ForcedElectionScenarioTest {
@@ -154,7 +155,18 @@ final class ForcedElectionScenarioTest {
     }
 
     @Test
-    void lossOfForcedLeaderAfterItsFollowerWasEmptiedNeedsAnotherForcedElection() {
+    @ExpectedToFail(
+            value = "the forced leader may have acknowledged records with the other emptied broker",
+            withExceptions = AssertionError.class)
+    void lossOfForcedLeaderAfterItsFollowerWasEmptiedNeedsNoOperator() {
+        int leaderId = Scenario.runSetUp(() -> {
+            loseForcedLeaderAfterItsFollowerWasEmptied();
+            return scenario.getLeaderId();
+        });
+        assertThat(leaderId).isNotNegative();
+    }
+
+    private void loseForcedLeaderAfterItsFollowerWasEmptied() {
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
         scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6));
         scenario.commitRecords(A, 1);
@@ -168,6 +180,11 @@ final class ForcedElectionScenarioTest {
 
         scenario.startBrokers(B, C);
         scenario.runForMs(5_000);
+    }
+
+    @Test
+    void lossOfForcedLeaderAfterItsFollowerWasEmptiedNeedsAnotherForcedElection() {
+        loseForcedLeaderAfterItsFollowerWasEmptied();
         assertThat(scenario.getLeaderId())
                 .as("leader of state=%s", scenario.getState())
                 .isEqualTo(-1);

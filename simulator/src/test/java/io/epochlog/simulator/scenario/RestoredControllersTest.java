@@ -311,6 +311,30 @@ final class RestoredControllersTest {
         assertThat(leaderId).isNotNegative();
     }
 
+    /** The restored brokers have the same copies as in the previous test, but only broker C has the records. */
+    @Test
+    void recoveryWaitsForBrokerThatReturnedAfterABackupInWhichItIsDeclaredLost() {
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        scenario.declareLost(A, C);
+        scenario.runForMs(500);
+        Map<Integer, SimulatedDisk.Snapshot> backup = Map.of(
+                A, scenario.getNode(A).getDisk().captureSnapshot(),
+                B, scenario.getNode(B).getDisk().captureSnapshot());
+        scenario.recoverBrokers(C);
+        commitRecordsAndCutPower();
+        backup.forEach((nodeId, snapshot) -> scenario.getNode(nodeId).getDisk().restoreBlockSnapshot(snapshot));
+        scenario.cluster.restoreControllers(Map.of());
+        startNodes(List.of(A, B));
+        scenario.runForMs(100);
+        recoverMetadata();
+        assertNoLeaderIsElected();
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+
+        startNodes(List.of(C));
+        scenario.awaitLog("1:[0,10)", A, B, C);
+    }
+
     private void restoreControllersAndOneBroker(BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
         scenario.runForMs(500);
         Map<Integer, SimulatedDisk.Snapshot> backup = new TreeMap<>(scenario.cluster.backUpControllers());

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R14 among stores: every kind of damage is replaced by the right bytes, or stays an error. */
 class RangeRepairTest {
@@ -125,6 +126,31 @@ class RangeRepairTest {
             damaged.flipBit(0, 0, (byteIndex - headerBytes) * 8 + byteIndex % 8);
             damaged.awaitIntactLog(0);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without its chunk header and index, a batch can be from the file of another log",
+            withExceptions = AssertionError.class)
+    void servesOnlyCopyWhoseChunkHeaderAndIndexAreLost() throws IOException {
+        for (int index = 1; index < 3; index++) {
+            deleteDurably(
+                    replicas.getStore(index),
+                    replicas.findBatch(index, 0, ".segment").path());
+        }
+        ReplicatedStores.Location location = replicas.findBatch(0, 0, ".segment");
+        try (DiskFile file = first.disk.open(location.path())) {
+            file.write(ByteBuffer.allocate(location.position()), 0);
+            file.sync();
+        }
+        for (String path : first.listFiles(".index")) {
+            deleteDurably(first, path);
+        }
+        replicas.restartAll();
+        first.readFrom(first.getLog(), 0);
+        first.simulation.runForMs(10_000);
+
+        assertThat(first.readFrom(first.getLog(), 0)).isInstanceOf(ReadResult.Batches.class);
     }
 
     enum FileDamage {

@@ -1,0 +1,76 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.Scenario.D;
+import static io.epochlog.simulator.scenario.Scenario.PARTITION_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.controller.recovery.ClusterRecovery;
+import io.epochlog.metadata.control.ControllerRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** R16: one disk and all controllers are lost while a reassignment adds a replica on a new broker, which has copied nothing. */
+final class NewReplicaRecoveryTest {
+    private final ClusterScenario scenario = new ClusterScenario();
+
+    NewReplicaRecoveryTest() {
+        scenario.commitRecords(A, 10);
+        scenario.runForMs(500);
+    }
+
+    @Test
+    void newBrokerThatClearedItsFlagBeforeTheReassignmentDelaysNoElection() {
+        startNewBroker();
+        scenario.runForMs(2_000);
+
+        assertThat(recoverDuringReassignment()).isNotNegative();
+        scenario.waitUntil(() -> scenario.getHighWatermark(scenario.getLeaderId()) == 10);
+    }
+
+    /** An empty disk flags every log that it is assigned in its first stable image. */
+    @Test
+    @ExpectedToFail(
+            value = "the new broker reports a lost log, as one does whose disk was emptied",
+            withExceptions = AssertionError.class)
+    void newBrokerThatIsAssignedBeforeItsFirstStableImageDelaysNoElection() {
+        int leaderId = Scenario.runSetUp(() -> {
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 2_000));
+            scenario.cluster.sendRequest(A, new ControllerRequest.AllocateProducerIds(), _ -> {});
+            startNewBroker();
+            return recoverDuringReassignment();
+        });
+        assertThat(leaderId).isNotNegative();
+    }
+
+    private void startNewBroker() {
+        scenario.partitionNode(D, List.of(A, B, C));
+        scenario.startBrokers(D);
+    }
+
+    /** Returns the ID of the leader 10 s after the recovery, or -1. */
+    private int recoverDuringReassignment() {
+        scenario.cluster.sendRequest(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, D)), _ -> {});
+        scenario.runForMs(4_000);
+        assertThat(scenario.getState().replicas()).contains(D);
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.cluster.startNode(C);
+        scenario.runForMs(500);
+
+        CompletableFuture<ClusterRecovery.Result> recovery = scenario.cluster.startRecovery(100, Set.of(), 300);
+        scenario.waitUntil(recovery::isDone);
+        assertThat(recovery).isCompleted();
+        scenario.cluster.endRecovery();
+        scenario.startBrokers(A, B, C, D);
+        scenario.runForMs(10_000);
+        return scenario.getLeaderId();
+    }
+}
