@@ -26,5 +26,5 @@ serves fails, and so does one that counts for any process.
 | Ignore the record after a rollback marker | Rejected: controllers that move too always write a marker, so the fix would miss a whole cluster's move |
 
 **Limits.** A crash followed by a move still needs the declaration, and so does a move around `cluster recover`, whose metadata has no process IDs.
-Block snapshots of all controllers and replicas from a clean stop elect leaders while the originals run, as they already did if the controllers
+Snapshots or copies of all controllers and replicas from a clean stop elect leaders while the originals run, as they already did if the controllers
 had recorded the exits. The residual risks list that case.
