@@ -52,6 +52,9 @@ public final class LoadShedder {
     /** Refused clients make no progress at all, so any imbalance is better. */
     private static final int UNLIMITED_EXCESS_PERCENT = 100_000;
 
+    /** Fewer members are not what has filled a broker. */
+    private static final int MIN_STAYING_MEMBER_COUNT = 100;
+
     /** An overload that follows the previous step by this much is a new one. */
     private static final long STEP_EXPIRY_MS = 30_000;
 
@@ -282,15 +285,16 @@ public final class LoadShedder {
         return new Plan(new TreeMap<>(receiverIds), nowMs + PLAN_TIMEOUT_MS);
     }
 
-    /** Groups move only off a full broker. Its offsets partition with the most members stays, since that may fill any broker. */
+    /** Groups move only off a full broker. Its offsets partition with the most members stays if they may fill any broker. */
     private static Predicate<PartitionId> createMoveFilter(MetadataImage image, ClientLoadReport report, boolean full) {
         PartitionId largestId = report.memberCounts().entrySet().stream()
+                .filter(entry -> entry.getValue() >= MIN_STAYING_MEMBER_COUNT)
                 .max(Map.Entry.<PartitionId, Integer>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
                 .map(Map.Entry::getKey)
                 .orElse(null);
         return partitionId ->
                 !Objects.requireNonNull(image.findTopic(partitionId.topicId())).isInternal()
-                        || (full && report.memberCounts().containsKey(partitionId) && !partitionId.equals(largestId));
+                        || (full && !partitionId.equals(largestId));
     }
 
     private History getHistory(BrokerState broker) {

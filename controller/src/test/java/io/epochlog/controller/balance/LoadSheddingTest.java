@@ -259,6 +259,19 @@ final class LoadSheddingTest {
         assertThat(cluster.getLeaderId(largestId)).isEqualTo(1);
     }
 
+    /** A new group or transactional ID cannot connect to its coordinator otherwise. */
+    @Test
+    void fullBrokerKeepsNoOffsetsPartitionWithFewMembersOrNone() {
+        startCluster(3, List.of(List.of(1, 2, 3), List.of(1, 2, 3)));
+        PartitionId smallId = addGroup(0, 10);
+        fullBrokerIds.add(1);
+
+        runLoad(10);
+
+        assertThat(cluster.getLeaderId(smallId)).isIn(2, 3);
+        assertThat(cluster.getLeaderId(new PartitionId(offsetsTopicId, 1))).isIn(2, 3);
+    }
+
     private void startCluster(int brokerCount, List<List<Integer>> offsetsAssignments) {
         startCluster(brokerCount, FeatureVersion.LATEST, offsetsAssignments);
     }
