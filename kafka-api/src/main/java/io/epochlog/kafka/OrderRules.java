@@ -113,6 +113,7 @@ public final class OrderRules {
                 Rule.READ_ONLY,
                 OperatorRequest.DescribeCluster.class,
                 OperatorRequest.DescribeTopic.class,
+                OperatorRequest.DescribeTopics.class,
                 OperatorRequest.DescribeReplicas.class,
                 OperatorRequest.ChecksumRange.class,
                 OperatorRequest.DescribeControllers.class,

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** The partitions that their leaders can commit. The metadata does not show that: a leader that reaches no follower keeps its ISR. */
@@ -35,8 +36,10 @@ public final class WritablePartitions {
                     return topics.stream().noneMatch(this::hasRefusingPartition);
                 },
                 allWritable -> allWritable);
+        Set<UUID> deletedIds = view.selectDeletedIds(
+                topics.stream().filter(this::hasRefusingPartition).toList());
         remainingTopics = topics.stream()
-                .filter(topic -> !hasRefusingPartition(topic) || !view.isDeleted(topic))
+                .filter(topic -> !deletedIds.contains(topic.id()))
                 .toList();
     }
 

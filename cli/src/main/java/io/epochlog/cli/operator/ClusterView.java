@@ -39,9 +39,14 @@ public final class ClusterView {
             "no controller answered the bootstrap broker, so its metadata may be stale";
 
     private static final int MAX_PARTITIONS_PER_REQUEST = 500;
+    private static final int MAX_TOPICS_PER_REQUEST = 500;
+
+    /** Fewer topics are requested singly, which every release supports. */
+    private static final int MIN_TOPICS_PER_REQUEST = 20;
 
     private final OperatorTransport transport;
     private Endpoint bootstrapBroker;
+    private @Nullable Endpoint brokerWithoutBatches;
     private final OperatorResponse.Cluster cluster;
     /** Why a broker is no longer asked, so that its timeout is paid once. */
     private final Map<Integer, String> failuresByBrokerId = new TreeMap<>();
@@ -212,10 +217,51 @@ public final class ClusterView {
 
     /** Returns the current state of every topic that still exists, the internal one included. */
     public List<Topic> fetchAllTopics() {
-        return getTopicNames().stream()
-                .map(this::findTopic)
-                .filter(Objects::nonNull)
-                .toList();
+        return findTopics(getTopicNames());
+    }
+
+    /** Like {@link #findTopic} for each name, without the null results. */
+    private List<Topic> findTopics(List<String> names) {
+        List<Topic> topics = new ArrayList<>();
+        int index = 0;
+        while (index < names.size()) {
+            List<Topic> batch =
+                    fetchTopicBatch(names.subList(index, Math.min(names.size(), index + MAX_TOPICS_PER_REQUEST)));
+            if (batch.isEmpty()) {
+                Stream.ofNullable(findTopic(names.get(index))).forEach(topics::add);
+            }
+            topics.addAll(batch);
+            index += Math.max(1, batch.size());
+        }
+        return topics;
+    }
+
+    /** Returns the topics of the first {@code names}. An empty result leaves the first name to a request of its own. */
+    private List<Topic> fetchTopicBatch(List<String> names) {
+        if (names.size() < MIN_TOPICS_PER_REQUEST || bootstrapBroker.equals(brokerWithoutBatches)) {
+            return List.of();
+        }
+        try {
+            return castResponse(
+                            transport.sendRequest(bootstrapBroker, new OperatorRequest.DescribeTopics(names)),
+                            OperatorResponse.TopicStates.class)
+                    .topics();
+        } catch (CommandException _) {
+            // It runs an earlier release, or has failed, which the next request shows.
+            brokerWithoutBatches = bootstrapBroker;
+            return List.of();
+        }
+    }
+
+    /** Returns the IDs of those {@code topics} for which {@link #isDeleted} is true. */
+    public Set<UUID> selectDeletedIds(List<Topic> topics) {
+        Set<UUID> existingIds = findTopics(topics.stream().map(Topic::name).toList()).stream()
+                .map(Topic::id)
+                .collect(Collectors.toSet());
+        return topics.stream()
+                .filter(topic -> !existingIds.contains(topic.id()) && isDeleted(topic))
+                .map(Topic::id)
+                .collect(Collectors.toSet());
     }
 
     /** R17: returns every topic that has replicas. A hidden one has its {@link Topic#getQualifiedName} as its name. */
@@ -240,9 +286,8 @@ public final class ClusterView {
                             .hiddenTopicNames());
         }
         Set<UUID> knownIds = knownTopics.stream().map(Topic::id).collect(Collectors.toCollection(HashSet::new));
-        return names.stream()
-                .map(this::findTopic)
-                .filter(topic -> topic != null && knownIds.add(topic.id()))
+        return findTopics(List.copyOf(names)).stream()
+                .filter(topic -> knownIds.add(topic.id()))
                 .toList();
     }
 

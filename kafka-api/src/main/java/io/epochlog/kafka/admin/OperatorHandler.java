@@ -23,6 +23,7 @@ import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Release;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +35,9 @@ import org.apache.kafka.common.message.RequestHeaderData;
 public final class OperatorHandler implements RequestDecoder {
 
     private static final int ELECTION_TIMEOUT_MS = 15_000;
+
+    /** Bounds the task that answers {@link OperatorRequest.DescribeTopics}, apart from its last topic. */
+    private static final int MAX_DESCRIBED_PARTITION_COUNT = 2_000;
 
     private final BrokerContext context;
     private final GroupService groups;
@@ -76,6 +80,8 @@ public final class OperatorHandler implements RequestDecoder {
                                 exchange.getSession().getListener().name())));
             case OperatorRequest.DescribeTopic(String name) ->
                 context.refresher().refreshImage(imageCurrent -> callback.accept(describeTopic(name, imageCurrent)));
+            case OperatorRequest.DescribeTopics(List<String> names) ->
+                context.refresher().refreshImage(_ -> callback.accept(describeTopics(names)));
             case OperatorRequest.DescribeReplicas(List<PartitionId> partitionIds) ->
                 stores.describeReplicas(partitionIds);
             case OperatorRequest.DescribeControllers(int timeoutMs) ->
@@ -259,6 +265,20 @@ public final class OperatorHandler implements RequestDecoder {
                 ? new OperatorResponse.Failure(
                         ApiError.reportUnknownTopic(name, imageCurrent).message())
                 : new OperatorResponse.TopicState(topic.withQualifiedName());
+    }
+
+    private OperatorResponse describeTopics(List<String> names) {
+        List<Topic> topics = new ArrayList<>();
+        int partitionCount = 0;
+        while (topics.size() < names.size() && partitionCount < MAX_DESCRIBED_PARTITION_COUNT) {
+            Topic topic = context.getImage().findTopicByQualifiedName(names.get(topics.size()));
+            if (topic == null) {
+                break;
+            }
+            topics.add(topic.withQualifiedName());
+            partitionCount += topic.partitions().size();
+        }
+        return new OperatorResponse.TopicStates(topics);
     }
 
     private void releaseOffsets(OperatorRequest.ReleaseOffsets request, Consumer<OperatorResponse> callback) {

@@ -20,6 +20,10 @@ public sealed interface OperatorRequest {
     @WireTag(2)
     record DescribeTopic(String name) implements OperatorRequest {}
 
+    /** Answered by {@link OperatorResponse.TopicStates}. A broker before release 0.5.0 closes the connection. */
+    @WireTag(780)
+    record DescribeTopics(List<String> names) implements OperatorRequest {}
+
     /** Answered with {@code Replicas}, for those of the partitions that the receiving broker holds. */
     @WireTag(3)
     record DescribeReplicas(List<PartitionId> partitionIds) implements OperatorRequest {}

@@ -42,6 +42,10 @@ public sealed interface OperatorResponse {
     @WireTag(4)
     record TopicState(Topic topic) implements OperatorResponse {}
 
+    /** The first of the requested topics, in their order. They end before an absent one, or once the response is large. */
+    @WireTag(780)
+    record TopicStates(List<Topic> topics) implements OperatorResponse {}
+
     /** Omits the partitions that have no gap. */
     @WireTag(120)
     record TopicGaps(Map<Integer, OffsetGaps> gapsByPartition) implements OperatorResponse {}

@@ -59,6 +59,7 @@ public final class AccessRules {
             case OperatorRequest.DescribeCluster _,
                     OperatorRequest.DescribeControllers _,
                     OperatorRequest.DescribeTopic _,
+                    OperatorRequest.DescribeTopics _,
                     OperatorRequest.DescribeGaps _,
                     OperatorRequest.ListHiddenTopics _,
                     OperatorRequest.ListSlowBrokers _,

@@ -256,6 +256,9 @@ class AdminApiTest {
         assertThat(follower.callOperator(new OperatorRequest.DescribeTopic("events")))
                 .isEqualTo(new OperatorResponse.TopicState(
                         cluster.controller.getImage().findTopic("events")));
+        assertThat(follower.callOperator(new OperatorRequest.DescribeTopics(List.of("events", "absent", "events"))))
+                .isEqualTo(new OperatorResponse.TopicStates(
+                        List.of(cluster.controller.getImage().findTopic("events"))));
         assertThat(follower.callOperator(
                         new OperatorRequest.DescribeReplicas(List.of(partitionId, new PartitionId(topic.id(), 9)))))
                 .isEqualTo(new OperatorResponse.Replicas(List.of(new ReplicaState(
