@@ -93,7 +93,9 @@ public final class CoordinatorFixture {
     /** Committed metadata that the broker applies only when it asks for a refresh. */
     final List<MetadataRecord> unappliedRecords = new ArrayList<>();
 
-    private final GroupSettings settings;
+    /** A change applies from the next {@link #restartBroker}. */
+    GroupSettings settings;
+
     private final GroupClient groupClient = PartialFakes.adaptTo(GroupClient.class, this);
     private long lastConnectionId = 1;
     private MetadataImage image = MetadataImage.EMPTY;

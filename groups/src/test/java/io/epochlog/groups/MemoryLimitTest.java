@@ -33,8 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The limits on groups, offsets, members and responses, and the isolation of a group whose state is invalid. */
 class MemoryLimitTest {
     private static final int[] ALL_INDEXES = IntStream.range(0, 1_000).toArray();
-    private static final GroupSettings SETTINGS = new GroupSettings(
-            1, 1_000, 1_800_000, 300, 1_000_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 1 << 20, 1 << 20);
+    private static final GroupSettings SETTINGS = createSettings(1 << 20);
 
     private final CoordinatorFixture fixture = CoordinatorFixture.startCoordinator(1, SETTINGS);
     private final Uuid wideId = fixture.createTopic("wide", 1_000);
@@ -96,6 +95,29 @@ class MemoryLimitTest {
         assertThat(countAccepted(index -> joinGroup(classic, "group-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED))
                 .isEqualTo(groupCount);
         assertThat(fixture.getCount("group_resets_total")).isZero();
+    }
+
+    /** A broker at its admission limit takes over 90% of the members of another such broker. */
+    @Test
+    void keepsAdmittedMembersOfFailedBroker() {
+        CoordinatorFixture source =
+                CoordinatorFixture.startCoordinator(1, createSettings(SETTINGS.maxMemberBytes() * 19 / 10));
+        source.createTopic("events", 1);
+        IntFunction<Errors> firstJoin =
+                index -> source.getHeartbeatError(CoordinatorFixture.createJoin("group-" + index, "first"));
+        int groupCount = countAccepted(firstJoin, Errors.GROUP_MAX_SIZE_REACHED);
+        countAccepted(
+                index -> source.getHeartbeatError(
+                        CoordinatorFixture.createJoin("group-" + index % groupCount, "member-" + index)),
+                Errors.GROUP_MAX_SIZE_REACHED);
+
+        source.settings = SETTINGS;
+        source.restartBroker();
+
+        assertThat(source.listGroups())
+                .hasSize(groupCount)
+                .noneMatch(group -> group.groupState().equals("Empty"));
+        assertThat(source.getCount("group_resets_total")).isZero();
     }
 
     @Test
@@ -198,6 +220,11 @@ class MemoryLimitTest {
         member.subscriptionOverride = null;
         member.topicNames = Collections.nCopies(EmbeddedProtocol.MAX_NAME_COUNT + 1, "");
         assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+    }
+
+    private static GroupSettings createSettings(long maxMemberBytes) {
+        return new GroupSettings(
+                1, 1_000, 1_800_000, 300, 1_000_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 1 << 20, maxMemberBytes);
     }
 
     private OffsetCommitRequestData createCommitWithMetadata(int metadataLength) {

@@ -15,8 +15,9 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressi
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMemberValue;
 
 /**
- * Estimates and limits the heap that group members take on one broker. Members are admitted up to two thirds of the limit,
- * so that the groups of a failed broker still fit on the other two. Confined to the group thread.
+ * Estimates and limits the heap that group members take on one broker. Members are admitted up to two thirds of {@code maxBytes},
+ * and removed only above twice that, since assignments grow after the admission and a failed broker's groups do not spread
+ * evenly. Confined to the group thread.
  */
 public final class MemberMemory {
     /** A member's objects, map entries and timers, without its subscription and assignment. */
@@ -125,7 +126,7 @@ public final class MemberMemory {
     }
 
     public boolean exceedsLimit(long addedBytes) {
-        return addedBytes > 0 && usedBytes + addedBytes > maxBytes;
+        return addedBytes > 0 && usedBytes + addedBytes > maxBytes / 3 * 4;
     }
 
     public long getUsedPercent() {

@@ -371,7 +371,7 @@ public final class Catalog {
                 "group.members.max.bytes",
                 "maxMemberBytes",
                 createRange("bytes", MIB, 1L << 40),
-                "The heap for group members and their assignments. Raise -Xmx by the same amount.");
+                "The heap for group members and their assignments. After a failover they can take a third more; raise -Xmx by that total.");
         Section client = new Section(ControllerClientSettings.DEFAULTS);
         client.expose(
                 "broker.heartbeat.interval.ms",
