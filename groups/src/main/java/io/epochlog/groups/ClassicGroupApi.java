@@ -100,6 +100,9 @@ final class ClassicGroupApi {
             // Kafka would store the group before it refuses the member.
             pending.fail(Errors.INCONSISTENT_GROUP_PROTOCOL);
         } else {
+            pending.acceptEarlierSubscription(() -> request.protocols().stream()
+                    .flatMap(protocol -> EmbeddedProtocol.parseTopicNames(protocol.metadata()).stream())
+                    .toList());
             submitRequest(request.groupId(), pending.reportLateRequestTo(source));
         }
     }
@@ -122,7 +125,9 @@ final class ClassicGroupApi {
                         .setErrorCode(replaceLoadError(error, Errors.COORDINATOR_NOT_AVAILABLE)),
                 callback::accept);
         if (new SyncGroupRequest(request, context.apiVersion()).areMandatoryProtocolTypeAndNamePresent()) {
-            submitRequest(request.groupId(), pending.reportLateRequestTo(source));
+            submitRequest(
+                    request.groupId(),
+                    pending.acceptEarlierSubscription(List::of).reportLateRequestTo(source));
         } else {
             pending.fail(Errors.INCONSISTENT_GROUP_PROTOCOL);
         }
@@ -169,6 +174,7 @@ final class ClassicGroupApi {
                                 error -> createLeaveFailure(request, error.error()),
                                 response ->
                                         callback.accept(new LeaveGroupResponse(response, context.apiVersion()).data()))
+                        .acceptEarlierSubscription(List::of)
                         .reportLateRequestTo(source));
     }
 

@@ -12,6 +12,7 @@ import io.epochlog.groups.partition.PendingRequest;
 import io.epochlog.runtime.order.OrderKey;
 import io.epochlog.runtime.order.RequestSender;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -58,6 +59,9 @@ final class ConsumerGroupApi {
                 && request.subscribedTopicNames() == null
                 && request.subscribedTopicRegex() == null) {
             pending.acceptEarlierTopics(TopicCondition.ALWAYS);
+        } else if (Objects.toString(request.subscribedTopicRegex(), "").isEmpty()) {
+            pending.acceptEarlierSubscription(
+                    () -> Objects.requireNonNullElse(request.subscribedTopicNames(), List.of()));
         }
         String violation = findViolation(context, request);
         if (violation != null) {

@@ -144,6 +144,9 @@ final class OffsetFetchApi {
                 },
                 error -> OffsetFetchResponse.groupError(group, error.error(), version),
                 callback);
+        pending.acceptEarlierTopics((earlier, current) -> group.topics() != null
+                && group.topics().stream()
+                        .allMatch(topic -> earlier.hasSameExistingTopic(current, topic.topicId(), topic.name())));
         router.submitRequest(group.groupId(), pending.requireConfirmation());
     }
 

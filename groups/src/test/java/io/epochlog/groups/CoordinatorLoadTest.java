@@ -21,6 +21,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work of the group thread for a change of the metadata. */
 class CoordinatorLoadTest {
@@ -74,6 +75,46 @@ class CoordinatorLoadTest {
                 new InitProducerIdRequestData().setTransactionalId("processor").setTransactionTimeoutMs(60_000);
         assertThat(((InitProducerIdResponseData) small.callTransactionApi(request, 4)).errorCode())
                 .isZero();
+    }
+
+    @Test
+    void deletionOfOnlyTopicOfAllGroupsLeavesMemoryForTransactions() {
+        assertThat(initProducerAfterDeletion(1)).isEqualTo(Errors.NONE);
+    }
+
+    /** The counts of each hidden topic are charged, unlike those of an existing one. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void deletionOfOneTopicForEachGroupLeavesMemoryForTransactions() {
+        assertThat(initProducerAfterDeletion(2_000)).isEqualTo(Errors.NONE);
+    }
+
+    /** Groups with one topic each fill the memory. */
+    private static Errors initProducerAfterDeletion(int topicCount) {
+        CoordinatorFixture small = CoordinatorFixture.startCoordinator(1, SMALL_MEMORY_SETTINGS);
+        small.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V4)));
+        List<Uuid> topicIds = IntStream.range(0, topicCount)
+                .mapToObj(index -> small.createTopic("scans-" + index, 1))
+                .toList();
+        Errors error = Errors.NONE;
+        for (int index = 0; error == Errors.NONE; index++) {
+            int topicIndex = index % topicCount;
+            error = new OffsetClient(
+                            small,
+                            "container-tracking-dashboard-" + index,
+                            "scans-" + topicIndex,
+                            topicIds.get(topicIndex))
+                    .commitOffset(1, 0);
+        }
+        if (error != Errors.INVALID_COMMIT_OFFSET_SIZE) {
+            throw new IllegalStateException("the commits ended with error=" + error);
+        }
+        IntStream.range(0, topicCount).forEach(index -> small.hideTopic("scans-" + index, 10));
+        small.simulation.runForMs(1_000);
+
+        InitProducerIdRequestData request =
+                new InitProducerIdRequestData().setTransactionalId("processor").setTransactionTimeoutMs(60_000);
+        return Errors.forCode(((InitProducerIdResponseData) small.callTransactionApi(request, 4)).errorCode());
     }
 
     @Test

@@ -8,12 +8,13 @@ import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R12, R17: the deletion of "events" has many groups, and its review waits for the commit of an earlier such review. */
 class PostponedReviewTest {
@@ -56,6 +57,7 @@ class PostponedReviewTest {
         CompletableFuture<Errors> commit = unaffectedClient.sendCommit(unaffectedClient.createCommit(7, 0), 9);
         fixture.simulation.runForMs(50);
         assertThat(countReviews()).isZero();
+        assertThat(fixture.getCount("group_held_requests_total")).isZero();
 
         resumeCommits();
         assertThat(commit).isCompletedWithValue(Errors.NONE);
@@ -63,12 +65,56 @@ class PostponedReviewTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void offsetFetchOfOtherTopicPrecedesReview() {
-        var _ = unaffectedClient.sendFetch(9, 0);
-        fixture.simulation.runForMs(50);
+        assertPrecedesReview(() -> unaffectedClient.sendFetch(9, 0));
+    }
 
+    @Test
+    void joinForOtherTopicPrecedesReview() {
+        assertPrecedesReview(() -> fixture.send(
+                CoordinatorFixture.createJoin("audit", "member").setSubscribedTopicNames(List.of("payments")), 1));
+    }
+
+    @Test
+    void classicJoinForOtherTopicPrecedesReview() {
+        ClassicMember member = new ClassicMember(fixture, 9);
+        member.topicNames = List.of("payments");
+
+        assertPrecedesReview(member::sendJoin);
+    }
+
+    @Test
+    void requestsForDeletedTopicWaitForReviewInsteadOfRunningIt() {
+        OffsetClient client = createClient("group-0");
+        var fetch = client.sendFetch(9, 0);
+        CompletableFuture<Errors> commit = client.sendCommit(client.createCommit(6, 0), 9);
+        fixture.simulation.runForMs(50);
         assertThat(countReviews()).isZero();
+        assertThat(fixture.getCount("group_held_requests_total")).isEqualTo(2);
+
+        resumeCommits();
+        assertThat(fetch).isCompleted();
+        assertThat(commit).isCompletedWithValue(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+
+    @Test
+    void commitDoesNotOvertakeHeldCommitOfItsGroup() {
+        OffsetCommitRequestData earlierCommit = unaffectedClient.createCommit(7, 0);
+        earlierCommit.setTopics(List.of(
+                earlierCommit.topics().getFirst(),
+                createClient("audit").createCommit(7, 0).topics().getFirst()));
+        fixture.send(earlierCommit, 9);
+        var _ = unaffectedClient.sendCommit(unaffectedClient.createCommit(8, 0), 9);
+        resumeCommits();
+
+        assertThat(unaffectedClient.fetchOffsets(0)).containsExactly(8L);
+    }
+
+    @Test
+    void reviewRunsAfterTimeoutIfPreviousOneDoesNotCommit() {
+        fixture.simulation.runForMs(1_000);
+
+        assertThat(countReviews()).isOne();
     }
 
     @Test
@@ -109,6 +155,17 @@ class PostponedReviewTest {
         fixture.simulation.runForMs(100);
         assertThat(countReviews()).isEqualTo(reviewCount + 1);
         assertThat(createClient("group-1").fetchOffsets(0)).containsExactly(5L);
+    }
+
+    /** A response waits for the suspended commits in either case, so only the count of held requests shows the order. */
+    private void assertPrecedesReview(Supplier<CompletableFuture<?>> sender) {
+        CompletableFuture<?> response = sender.get();
+        fixture.simulation.runForMs(50);
+        assertThat(countReviews()).isZero();
+        assertThat(fixture.getCount("group_held_requests_total")).isZero();
+
+        resumeCommits();
+        assertThat(fixture.awaitResponse(response)).isNotNull();
     }
 
     private void resumeCommits() {

@@ -10,6 +10,7 @@ import io.epochlog.metadata.PartitionView;
 import io.epochlog.metadata.Topic;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -144,6 +145,15 @@ public final class TopicCatalog implements CoordinatorMetadataImage {
         return Objects.equals(topic, other.findTopic(topicId, name))
                 && (topic == null
                         || findStoredTopic(resolveId(topic.id())) == other.findStoredTopic(resolveId(topic.id())));
+    }
+
+    /** Like {@link #hasSameTopic}, but false for an absent topic, which can have been created and deleted between the two. */
+    public boolean hasSameExistingTopic(TopicCatalog other, Uuid topicId, String name) {
+        return findTopic(topicId, name) != null && hasSameTopic(other, topicId, name);
+    }
+
+    public boolean hasSameExistingTopics(TopicCatalog other, Collection<String> names) {
+        return names.stream().allMatch(name -> hasSameExistingTopic(other, Uuid.ZERO_UUID, name));
     }
 
     /** Returns 0 for an unknown topic. */

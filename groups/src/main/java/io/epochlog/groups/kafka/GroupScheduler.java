@@ -39,7 +39,7 @@ public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord>
         private void handleExpiry() {
             long remainingNanos = deadlineNanos - clock.getActiveNanos();
             if (remainingNanos > 0) {
-                timer = loop.scheduleNanos(remainingNanos, this::handleExpiry);
+                timer = loop.scheduleNanos(clock.computeCheckDelayNanos(remainingNanos), this::handleExpiry);
             } else {
                 timeouts.remove(key);
                 keyListener.accept(key);

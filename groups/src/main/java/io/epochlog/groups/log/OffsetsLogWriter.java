@@ -11,11 +11,11 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class OffsetsLogWriter {
     private final CoordinatorPartitionTables tables;
     private final OffsetsLogContext context;
     private final Set<LiveRecords.Entry> modifiedEntries = new LinkedHashSet<>();
-    private final Queue<Runnable> deferredOperations = new ArrayDeque<>();
+    private final Deque<Runnable> deferredOperations = new ArrayDeque<>();
     private final PacedTask writeTask;
     private ByteArrayOutputStream nextPayload = new ByteArrayOutputStream();
     private List<Runnable> nextWriteActions = new ArrayList<>();
@@ -89,6 +89,12 @@ public final class OffsetsLogWriter {
     /** Runs a request's {@code operation} after all earlier ones, once the next write has space. */
     public void submitOperation(Runnable operation) {
         deferredOperations.add(operation);
+        runDeferredOperations();
+    }
+
+    /** Runs {@code operations}, which were submitted before, ahead of those that still wait. */
+    public void resubmitOperations(List<Runnable> operations) {
+        operations.reversed().forEach(deferredOperations::addFirst);
         runDeferredOperations();
     }
 

@@ -120,16 +120,30 @@ public final class CoordinatorPartition implements GroupHost {
         }
     }
 
-    /** Runs {@code operation}. At most one callback runs, and none if the coordinator partition is closed first. */
-    <T> void runOperation(
-            Operation<T> operation, TopicCondition topicCondition, Consumer<T> onReply, Consumer<ApiError> onError) {
-        writer.submitOperation(() -> {
-            if (!thread.getTopicReviews().hasCurrentTopics(this)
-                    && !topicCondition.acceptsEarlierTopics(topics, thread.getTopics())) {
-                thread.getTopicReviews().reviewPartition(this);
+    /** Runs the operation of {@code request}. At most one callback runs, and none if the coordinator partition is closed first. */
+    <T> void runOperation(PendingRequest<T> request, Consumer<T> onReply, Consumer<ApiError> onError) {
+        writer.submitOperation(() -> runAfterReview(request, onReply, onError));
+    }
+
+    /** A request without a group ID is never held, since the end of a transaction must not overtake its offsets. */
+    private <T> void runAfterReview(PendingRequest<T> request, Consumer<T> onReply, Consumer<ApiError> onError) {
+        TopicReviews reviews = thread.getTopicReviews();
+        if (!reviews.hasCurrentTopics(this) && !request.getTopicCondition().equals(TopicCondition.ALWAYS)) {
+            String groupId = request.findGroupId();
+            boolean needsReview = !request.getTopicCondition().acceptsEarlierTopics(topics, thread.getTopics())
+                    || (request.mayChangeSubscription()
+                            && !topics.hasSameExistingTopics(
+                                    thread.getTopics(),
+                                    successorOffsets.getSubscribedNames(Objects.requireNonNull(groupId))));
+            if (groupId != null && (needsReview || reviews.isHoldingGroup(this, groupId))) {
+                reviews.holdRequest(this, groupId, () -> runAfterReview(request, onReply, onError));
+                return;
             }
-            executeOperation(operation, onReply, onError);
-        });
+            if (needsReview) {
+                reviews.reviewPartition(this);
+            }
+        }
+        executeOperation(request.getOperation(), onReply, onError);
     }
 
     private <T> void executeOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {

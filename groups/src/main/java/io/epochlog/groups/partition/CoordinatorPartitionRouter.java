@@ -89,6 +89,7 @@ public final class CoordinatorPartitionRouter {
     }
 
     public void submitRequest(String groupId, PendingRequest<?> request) {
+        request.setGroupId(groupId);
         submitToPartition(findOffsetsPartition(controller.getImage(), groupId), request);
     }
 

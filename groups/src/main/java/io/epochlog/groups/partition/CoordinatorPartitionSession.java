@@ -95,8 +95,7 @@ final class CoordinatorPartitionSession {
         pendingRequests.add(request);
         thread.postTask(() -> loader.getCoordinatorPartition()
                 .runOperation(
-                        request.getOperation(),
-                        request.getTopicCondition(),
+                        request,
                         response -> postIfOpen(() -> sendReply(request, false, () -> request.complete(response))),
                         error -> postIfOpen(() -> sendReply(request, true, () -> request.fail(error)))));
     }

@@ -99,7 +99,7 @@ public final class GroupThread implements GroupContext {
                 Math.toIntExact(settings.maxOffsetBytes() * STAMP_HEAP_PERCENT / 100 / StampTable.ENTRY_HEAP_BYTES));
         this.regexMatcher = new RegexMatcher(loop);
         this.sessionClock = new SessionClock(loop);
-        this.topicReviews = new TopicReviews(loop, runtime.metrics(), coordinatorPartitions);
+        this.topicReviews = new TopicReviews(loop, sessionClock, runtime.metrics(), coordinatorPartitions);
         this.reviewSteps = new StepQueue(loop, REVIEW_WINDOW_SIZE);
         this.listingSteps = new StepQueue(loop, StepQueue.NO_WINDOW);
         loop.execute(this::loadKafkaClasses);
@@ -258,7 +258,7 @@ public final class GroupThread implements GroupContext {
 
     void removeCoordinatorPartition(CoordinatorPartition coordinatorPartition) {
         coordinatorPartitions.remove(coordinatorPartition);
-        topicReviews.finishStep(coordinatorPartition);
+        topicReviews.removePartition(coordinatorPartition);
     }
 
     private void startMonitor(

@@ -267,6 +267,8 @@ public final class RestorableOffsets {
                         stored.getGroupId(),
                         stored.getTopicName(),
                         offsets.stream().map(CommittedOffset::partitionIndex).toList()));
+        // The hidden offsets and the marker take the memory of a group that has no other topic.
+        coordinatorPartition.getOffsets().removeGroupIfEmpty(stored.getGroupId());
     }
 
     private void saveDeletedOffsets(SavedOffsets.Key key, List<CommittedOffset> offsets) {

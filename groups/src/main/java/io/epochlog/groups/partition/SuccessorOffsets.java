@@ -293,7 +293,7 @@ public final class SuccessorOffsets {
         return new CommittedOffset(partitionIndex, offset, -1, "");
     }
 
-    private Set<String> getSubscribedNames(String groupId) {
+    Set<String> getSubscribedNames(String groupId) {
         return switch (groups.findGroup(groupId)) {
             case ClassicGroup group -> group.subscribedTopics().orElse(Set.of());
             case ConsumerGroup group -> group.subscribedTopicNames().keySet();

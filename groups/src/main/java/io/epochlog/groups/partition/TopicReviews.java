@@ -1,35 +1,59 @@
 package io.epochlog.groups.partition;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochlog.groups.common.SessionClock;
 import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.StepQueue;
+import io.epochlog.runtime.Timer;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes each coordinator partition to the current topics. Its review of a change is atomic. If that visits many groups, it
  * waits until the previous such review is committed, and the partition meanwhile keeps its earlier topics, like one whose broker is
- * behind. A request that could tell the difference runs the review first. Confined to the group thread.
+ * behind. A group's request that could tell the difference is held until the review. Confined to the group thread.
  */
 final class TopicReviews {
     /** A review takes about 30 microseconds for each group and topic. */
     private static final int MAX_IMMEDIATE_ENTRY_COUNT = 500;
 
+    /** One partition that cannot commit must not hold the requests of the others. */
+    private static final long MAX_COMMIT_WAIT_MS = 1_000;
+
+    private final EventLoop loop;
+    private final SessionClock sessionClock;
     private final Collection<CoordinatorPartition> coordinatorPartitions;
     private final StepQueue postponedSteps;
     private final Metrics.Counter reviewCounter;
     private final Metrics.Counter postponementCounter;
+    private final Metrics.Counter heldRequestCounter;
+    private final SequencedSet<CoordinatorPartition> postponedPartitions = new LinkedHashSet<>();
 
-    /** The ends of the steps that wait for a commit, which an unloaded partition does not report. */
-    private final Map<CoordinatorPartition, Runnable> finishTasksByPartition = new HashMap<>();
+    /** Its keys are among {@link #postponedPartitions}. */
+    private final SequencedMap<CoordinatorPartition, HeldRequests> heldRequestsByPartition = new LinkedHashMap<>();
+
+    private record HeldRequests(Set<String> groupIds, List<Runnable> operations) {}
 
     private TopicCatalog topics = new TopicCatalog(MetadataImage.EMPTY);
 
-    TopicReviews(EventLoop loop, Metrics metrics, Collection<CoordinatorPartition> coordinatorPartitions) {
+    TopicReviews(
+            EventLoop loop,
+            SessionClock sessionClock,
+            Metrics metrics,
+            Collection<CoordinatorPartition> coordinatorPartitions) {
+        this.loop = loop;
+        this.sessionClock = sessionClock;
         this.coordinatorPartitions = coordinatorPartitions;
         postponedSteps = new StepQueue(loop, 1);
         reviewCounter = metrics.createCounter(
@@ -38,6 +62,8 @@ final class TopicReviews {
         postponementCounter = metrics.createCounter(
                 "group_postponed_reviews_total",
                 "Offsets partitions that waited for others before they reviewed a change of many groups' topics.");
+        heldRequestCounter = metrics.createCounter(
+                "group_held_requests_total", "Group requests that waited for a postponed review of their topics.");
     }
 
     TopicCatalog getTopics() {
@@ -60,7 +86,8 @@ final class TopicReviews {
                 partition.handleTopicChanges(topics, delta);
             } else {
                 postponementCounter.increment();
-                postponedSteps.submitStep(onFinished -> runPostponedReview(partition, onFinished));
+                postponedPartitions.add(partition);
+                postponedSteps.submitStep(this::runPostponedReview);
             }
         }
     }
@@ -70,28 +97,55 @@ final class TopicReviews {
         return partition.getTopics() == topics;
     }
 
-    /** Runs the postponed review of {@code partition} now. */
+    /** Returns whether a request of the group is held. Its later ones must not overtake it. */
+    boolean isHoldingGroup(CoordinatorPartition partition, String groupId) {
+        HeldRequests held = heldRequestsByPartition.get(partition);
+        return held != null && held.groupIds().contains(groupId);
+    }
+
+    /** Sessions do not expire meanwhile, since a member's heartbeat can wait behind the request on its connection. */
+    void holdRequest(CoordinatorPartition partition, String groupId, Runnable operation) {
+        HeldRequests held = heldRequestsByPartition.computeIfAbsent(
+                partition, _ -> new HeldRequests(new HashSet<>(), new ArrayList<>()));
+        held.groupIds().add(groupId);
+        held.operations().add(operation);
+        heldRequestCounter.increment();
+        sessionClock.setPaused(true);
+    }
+
+    /** Runs the postponed review of {@code partition} now, and then its held requests. */
     void reviewPartition(CoordinatorPartition partition) {
         reviewCounter.increment();
         partition.handleTopicChanges(topics, partition.getTopics().computeDelta(topics));
+        partition.getWriter().resubmitOperations(removePartition(partition));
     }
 
-    private void runPostponedReview(CoordinatorPartition partition, Runnable onFinished) {
-        if (!coordinatorPartitions.contains(partition) || hasCurrentTopics(partition)) {
+    /** Call it when {@code partition} is unloaded. Returns its held requests. */
+    @CanIgnoreReturnValue
+    List<Runnable> removePartition(CoordinatorPartition partition) {
+        postponedPartitions.remove(partition);
+        HeldRequests held = heldRequestsByPartition.remove(partition);
+        sessionClock.setPaused(!heldRequestsByPartition.isEmpty());
+        return held == null ? List.of() : held.operations();
+    }
+
+    /** Each postponement submits one step, which prefers a partition with held requests. */
+    private void runPostponedReview(Runnable onFinished) {
+        if (postponedPartitions.isEmpty()) {
             onFinished.run();
             return;
         }
+        CoordinatorPartition partition = heldRequestsByPartition.isEmpty()
+                ? postponedPartitions.getFirst()
+                : heldRequestsByPartition.firstEntry().getKey();
         reviewPartition(partition);
-        finishTasksByPartition.put(partition, onFinished);
-        partition.getWriter().runAfterCommit(() -> finishStep(partition));
-    }
-
-    /** Call it when {@code partition} is unloaded. */
-    void finishStep(CoordinatorPartition partition) {
-        Runnable onFinished = finishTasksByPartition.remove(partition);
-        if (onFinished != null) {
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        Timer timer = loop.scheduleMs(MAX_COMMIT_WAIT_MS, () -> finished.complete(null));
+        var _ = finished.thenRun(() -> {
+            timer.cancel();
             onFinished.run();
-        }
+        });
+        partition.getWriter().runAfterCommit(() -> finished.complete(null));
     }
 
     /** The delta omits a topic that was both created and deleted since the previous catalog, and the purge of a hidden one. */
