@@ -13,6 +13,7 @@ import io.epochlog.groups.transaction.MarkerSender;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.replication.retention.PartitionBounds;
 import io.epochlog.replication.retention.RetentionChannel;
 import io.epochlog.replication.retention.RetentionRequest;
 import io.epochlog.runtime.EventLoop;
@@ -263,7 +264,7 @@ public final class GroupThread implements GroupContext {
 
     private void startMonitor(
             Metrics registry, PositionMonitor.Check check, RetentionChannel channel, RetentionRequest.Bound bound) {
-        Consumer<Consumer<Map<PartitionId, Long>>> source = callback -> postToStateThread(
+        Consumer<Consumer<PartitionBounds>> source = callback -> postToStateThread(
                 () -> channel.collectBounds(bound, offsets -> postTask(() -> callback.accept(offsets))));
         loop.execute(new PositionMonitor(loop, registry, check, coordinatorPartitions, source)::requestBounds);
     }

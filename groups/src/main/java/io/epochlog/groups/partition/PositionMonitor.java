@@ -4,7 +4,7 @@ import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.offsets.CommittedOffset;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
-import io.epochlog.metadata.PartitionId;
+import io.epochlog.replication.retention.PartitionBounds;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.GaugeFamily;
 import io.epochlog.runtime.Metrics;
@@ -33,7 +33,7 @@ final class PositionMonitor {
     private final EventLoop loop;
     private final Check check;
     private final Collection<CoordinatorPartition> coordinatorPartitions;
-    private final Consumer<Consumer<Map<PartitionId, Long>>> boundSource;
+    private final Consumer<Consumer<PartitionBounds>> boundSource;
     private Map<Reader, Long> reportedCounts = Map.of();
 
     /** One comparison. {@code logMessage} takes the record count, the topic and the group. */
@@ -59,7 +59,7 @@ final class PositionMonitor {
             Metrics metrics,
             Check check,
             Collection<CoordinatorPartition> coordinatorPartitions,
-            Consumer<Consumer<Map<PartitionId, Long>>> boundSource) {
+            Consumer<Consumer<PartitionBounds>> boundSource) {
         this.loop = loop;
         this.check = check;
         this.coordinatorPartitions = coordinatorPartitions;
@@ -84,12 +84,12 @@ final class PositionMonitor {
     }
 
     private final class Pass {
-        private final Map<PartitionId, Long> bounds;
+        private final PartitionBounds bounds;
         private final Deque<CoordinatorPartition> remainingCoordinatorPartitions;
         private final Map<Reader, Long> counts = new LinkedHashMap<>();
         private OffsetStore.@Nullable Cursor cursor;
 
-        Pass(Map<PartitionId, Long> bounds) {
+        Pass(PartitionBounds bounds) {
             this.bounds = bounds;
             remainingCoordinatorPartitions = new ArrayDeque<>(bounds.isEmpty() ? List.of() : coordinatorPartitions);
         }
@@ -117,7 +117,7 @@ final class PositionMonitor {
             Reader reader = new Reader(block.groupId(), block.topicName());
             UUID topicId = topics.resolveId(block.topicId());
             for (CommittedOffset entry : block.offsets()) {
-                long bound = bounds.getOrDefault(new PartitionId(topicId, entry.partitionIndex()), 0L);
+                long bound = bounds.getOffset(topicId, entry.partitionIndex());
                 long recordCount = entry.offset() >= 0 && entry.offset() < bound
                         ? topics.getGaps(block.topicName(), entry.partitionIndex())
                                 .countRecords(entry.offset(), bound)

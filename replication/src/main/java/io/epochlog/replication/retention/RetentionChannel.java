@@ -58,7 +58,7 @@ public final class RetentionChannel {
     }
 
     /** Gathers a bound of each partition from all live brokers; log starts only if a topic has ever had a retention limit. */
-    public void collectBounds(RetentionRequest.Bound bound, Consumer<Map<PartitionId, Long>> callback) {
+    public void collectBounds(RetentionRequest.Bound bound, Consumer<PartitionBounds> callback) {
         MetadataImage image = controller.getImage();
         Set<Integer> brokerIds = new TreeSet<>();
         if (image.getFeatureVersion() >= FeatureVersion.V4
@@ -67,27 +67,29 @@ public final class RetentionChannel {
                                 .anyMatch(topic -> topic.config().mayHaveExpiredRecords()))) {
             image.getBrokers().forEach(broker -> brokerIds.add(broker.identity().brokerId()));
         }
+        PartitionBounds bounds = new PartitionBounds();
         mergeReplies(
                 brokerIds,
                 (brokerId, onReply) -> calls.sendRequest(new RetentionRequest.ListBounds(brokerId, bound), onReply),
-                callback);
+                bounds::putOffset,
+                () -> callback.accept(bounds));
     }
 
-    /** Runs {@code sender} for each of {@code destinationIds}, and {@code callback} with the offsets of all replies. */
+    /** Runs {@code sender} for each of {@code destinationIds}, {@code offsetSink} for each offset of their replies, and then {@code onComplete}. */
     private static void mergeReplies(
             Collection<Integer> destinationIds,
             BiConsumer<Integer, Consumer<RetentionReply>> sender,
-            Consumer<Map<PartitionId, Long>> callback) {
+            BiConsumer<PartitionId, Long> offsetSink,
+            Runnable onComplete) {
         Set<Integer> awaitedIds = new HashSet<>(destinationIds);
-        Map<PartitionId, Long> offsets = new HashMap<>();
         if (awaitedIds.isEmpty()) {
-            callback.accept(offsets);
+            onComplete.run();
         }
         destinationIds.forEach(id -> sender.accept(id, reply -> {
-            offsets.putAll(reply.offsets());
+            reply.offsets().forEach(offsetSink);
             awaitedIds.remove(id);
             if (awaitedIds.isEmpty()) {
-                callback.accept(offsets);
+                onComplete.run();
             }
         }));
     }
@@ -182,10 +184,12 @@ public final class RetentionChannel {
         if (request instanceof RetentionRequest.Release) {
             shardCalls.sendRequest(runtime, 0, request, callback);
         } else {
+            Map<PartitionId, Long> offsets = new HashMap<>();
             mergeReplies(
                     shardCalls.listShardIndexes(),
                     (shardIndex, onReply) -> shardCalls.sendRequest(runtime, shardIndex, request, onReply),
-                    offsets -> callback.accept(new RetentionReply(offsets)));
+                    offsets::put,
+                    () -> callback.accept(new RetentionReply(offsets)));
         }
     }
 
