@@ -25,6 +25,7 @@ import io.epochlog.storage.transaction.TransactionImage;
 import io.epochlog.storage.transaction.TransactionTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public final class SnapshotCapture {
     private final StoredLog storedLog;
     private final CachedBatches cachedBatches;
     private final @Nullable TransactionImage transactions;
-    private @Nullable ByteBuffer unflushedBatches;
+    private final List<ByteBuffer> unflushedBatches = new ArrayList<>();
     private boolean evidenceDamaged;
 
     public SnapshotCapture(LogState log) {
@@ -62,18 +63,26 @@ public final class SnapshotCapture {
         transactions = table == null ? null : table.copyImage();
     }
 
-    /** Copies the last deleted batches that only the cache holds, for their digests. Runs on the state thread. */
+    /** Copies each producer's last deleted batches that only the cache holds, for their digests. Runs on the state thread. */
     public void copyUnflushedBatches(LogState log, CacheView view) {
         int endIndex = cachedBatches.findIndex(logStartOffset);
         long endBytes = cachedBatches.getCumulativeBytes(endIndex);
         int firstIndex = Search.countPrefix(
                 endIndex, index -> endBytes - cachedBatches.getCumulativeBytes(index) > MAX_COPIED_BYTES);
-        if (firstIndex < endIndex) {
-            unflushedBatches = log.readCached(
-                    view,
-                    cachedBatches.getBaseOffset(firstIndex),
-                    cachedBatches.getBaseOffset(endIndex),
-                    MAX_COPIED_BYTES);
+        Map<Long, Integer> batchCountsByProducerId = new HashMap<>();
+        for (int index = endIndex - 1; index >= firstIndex; index--) {
+            long producerId = cachedBatches.getProducerId(index);
+            if (producerId >= 0
+                    && batchCountsByProducerId.merge(producerId, 1, Integer::sum) <= ProducerEntry.MAX_BATCH_COUNT) {
+                ByteBuffer batch = log.readCached(
+                        view,
+                        cachedBatches.getBaseOffset(index),
+                        cachedBatches.getBaseOffset(index + 1),
+                        MAX_COPIED_BYTES);
+                if (batch != null) {
+                    unflushedBatches.add(batch);
+                }
+            }
         }
     }
 
@@ -94,10 +103,8 @@ public final class SnapshotCapture {
                         index, overlay.computeIfAbsent(cachedBatches.getProducerId(index), ProducerEntry::new));
             }
         }
-        if (unflushedBatches != null) {
-            new BatchDigestReader(reader, partitionId, producerSource, _ -> {})
-                    .addCachedDigests(overlay, unflushedBatches);
-        }
+        BatchDigestReader digests = new BatchDigestReader(reader, partitionId, producerSource, _ -> {});
+        unflushedBatches.forEach(batch -> digests.addCachedDigests(overlay, batch));
         return buildSnapshot(
                 reader,
                 offset,
