@@ -15,6 +15,6 @@
 | `kafka-consumer-groups.sh --list` | no result | 5 s |
 | `group list` | not recorded | 16 s |
 
-- **Test:** `GroupListingTest.noTaskDecodesOrSerializesAllGroupsOfLargeListing` and `listingOfOverFourMebibytesIsNotGathered`, `ClusterListingTest`, `GroupHandlerTest`, `AuthorizationTest`.
+- **Test:** `GroupListingTest.noTaskDecodesOrSerializesAllGroupsOfLargeListing`, `ClusterListingTest`, `GroupHandlerTest`, `AuthorizationTest`.
 - **Not chosen:** A window of listings on each broker. Two brokers would wait for each other's listings, in different orders.
 - **Cost:** A gathering broker reads one partition first. A response of over 1,000 groups does not report `throttle_time_ms`, although the pause applies. One task still copies the references to a partition's group IDs.

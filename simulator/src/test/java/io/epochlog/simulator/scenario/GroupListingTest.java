@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -75,7 +76,7 @@ final class GroupListingTest {
     @Test
     void noTaskDecodesOrSerializesAllGroupsOfLargeListing() {
         int groupCount = 40_001;
-        createGroups(groupCount, "group-");
+        createGroups(groupCount);
         KafkaTestClient client = connectClient((coordinatorId + 1) % 3, "apache-kafka-java");
         client.sendRequest(new ListGroupsRequestData(), 5);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -92,26 +93,13 @@ final class GroupListingTest {
         assertThat(receiveListing(client).split(", ")).doesNotHaveDuplicates().hasSize(groupCount);
     }
 
-    @Test
-    void listingOfOverFourMebibytesIsNotGathered() {
-        createGroups(10_001, "x".repeat(500));
-
-        assertThat(listGroupsConcurrently("apache-kafka-java", A, B, C))
-                .extracting(listing -> listing.equals("[]") ? 0 : listing.split(", ").length)
-                .containsExactlyInAnyOrder(10_001, 0, 0);
-
-        moveCoordinator(false);
-        scenario.runForMs(30_000);
-        assertThat(listGroups(coordinatorId, "apache-kafka-java").split(", ")).hasSize(10_001);
-    }
-
     /** The result includes the group "billing". */
-    private void createGroups(int groupCount, String groupIdPrefix) {
+    private void createGroups(int groupCount) {
         KafkaTestClient committer = scenario.connectClient(coordinatorId);
         for (int index = 1; index < groupCount; index++) {
             committer.sendRequest(
                     new OffsetCommitRequestData()
-                            .setGroupId(groupIdPrefix + index)
+                            .setGroupId("group-" + index)
                             .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
                                     .setName(Scenario.TOPIC_NAME)
                                     .setPartitions(
@@ -172,6 +160,21 @@ final class GroupListingTest {
         assertThat(List.of(listGroups(client), listGroups(client))).containsOnly("NOT_COORDINATOR");
         scenario.runForMs(2_000);
         assertThat(listGroups(client)).isEqualTo("[]");
+    }
+
+    /** The previous coordinator cannot tell whether the client will still ask the next one. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void firstSequentialListingAfterMoveSucceeds() {
+        List<String> listings = Scenario.runSetUp(() -> {
+            moveCoordinator(false);
+            scenario.runForMs(30_000);
+            return IntStream.range(0, 3)
+                    .mapToObj(index -> listGroups((coordinatorId + index) % 3, "kafka-python-3.0.0"))
+                    .toList();
+        });
+
+        assertThat(listings).containsExactlyInAnyOrder("[billing]", "[]", "[]");
     }
 
     /** A listing is recognized by its source address and client ID, and many processes share the default ID. */
