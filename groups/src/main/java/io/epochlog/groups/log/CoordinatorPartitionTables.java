@@ -4,6 +4,7 @@ import io.epochlog.groups.offsets.DeletionMarker;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.groups.offsets.ReleasedOffset;
 import io.epochlog.groups.offsets.SavedOffsets;
+import io.epochlog.groups.transaction.PartitionAdditions;
 import io.epochlog.groups.transaction.PendingOffset;
 import io.epochlog.groups.transaction.PostponedMarker;
 import io.epochlog.groups.transaction.ProducerRegistration;
@@ -22,8 +23,8 @@ public record CoordinatorPartitionTables(
         RecordTable<PostponedMarker.Key, PostponedMarker> postponedMarkers) {
     public static CoordinatorPartitionTables createEmpty() {
         return new CoordinatorPartitionTables(
-                new RecordTable<>(
-                        -3, String.class, ProducerRegistration.CODEC, ProducerRegistration::estimateHeapBytes),
+                new RecordTable<>(-3, String.class, ProducerRegistration.CODEC, ProducerRegistration::estimateHeapBytes)
+                        .useDeltas(-511, new PartitionAdditions()),
                 new RecordTable<>(-4, long.class, PendingOffset.CODEC, offset -> offset.estimateHeapBytes()),
                 new RecordTable<>(
                         -5, ReleasedOffset.Key.class, ReleasedOffset.CODEC, ReleasedOffset::estimateHeapBytes),

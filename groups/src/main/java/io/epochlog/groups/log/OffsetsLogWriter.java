@@ -211,7 +211,8 @@ public final class OffsetsLogWriter {
         }
         modifiedEntries.forEach(this::encodeIfLive);
         modifiedEntries.clear();
-        tables.listTables().forEach(table -> table.writeChanges(this::encodeFields));
+        tables.listTables()
+                .forEach(table -> table.writeChanges(context.getTopics().getFeatureVersion(), this::encodeFields));
         writeRequested = false;
         if (compaction == null && isCompactionDue()) {
             compaction = new Compaction(listCopyTasks().iterator(), offsets.createCursor(), logSizeBytes);

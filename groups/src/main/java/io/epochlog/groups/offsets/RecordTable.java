@@ -1,16 +1,17 @@
 package io.epochlog.groups.offsets;
 
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.codec.Codec;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -27,7 +28,12 @@ public final class RecordTable<K, V> {
     private final Codec<V> valueCodec;
     private final ToLongFunction<V> heapEstimator;
     private final SequencedMap<K, V> values = new LinkedHashMap<>();
-    private final Set<K> changedKeys = new LinkedHashSet<>();
+
+    /** The keys that have changed since the last write, each with the value that the log has for it. */
+    private final Map<K, Optional<V>> writtenValuesByChangedKey = new LinkedHashMap<>();
+
+    private @Nullable DeltaFormat<V> deltaFormat;
+    private short deltaKeyType;
     private Runnable changeListener = () -> {};
     private Consumer<K> additionListener = _ -> {};
     private Consumer<K> removalListener = _ -> {};
@@ -37,6 +43,15 @@ public final class RecordTable<K, V> {
     /** Takes the fields of a record. The value of a tombstone is null. */
     public interface RecordSink {
         void addRecord(byte[] key, byte @Nullable [] value);
+    }
+
+    /** Stores the change of a large value as a smaller one. */
+    public interface DeltaFormat<V> {
+        /** Returns null if {@code current} has to be stored as a whole. */
+        @Nullable
+        V computeDelta(V written, V current);
+
+        V applyDelta(V written, V delta);
     }
 
     /** {@code keyType} is negative, unlike Kafka's. {@code heapEstimator} also stands for the size of a value's record. */
@@ -50,6 +65,13 @@ public final class RecordTable<K, V> {
     /** Makes a loaded entry use the key that its value contains, instead of a second copy. Returns this table. */
     public RecordTable<K, V> shareKeysWith(Function<V, K> valueKeyGetter) {
         keyGetter = valueKeyGetter;
+        return this;
+    }
+
+    /** Adds records of {@code newKeyType}, which exist from feature version 5. Returns this table. */
+    public RecordTable<K, V> useDeltas(int newKeyType, DeltaFormat<V> format) {
+        deltaKeyType = (short) newKeyType;
+        deltaFormat = format;
         return this;
     }
 
@@ -73,8 +95,8 @@ public final class RecordTable<K, V> {
 
     /** Changes the map, and adds the change to the next write. Null removes the key. */
     public void putValue(K key, @Nullable V value) {
+        writtenValuesByChangedKey.putIfAbsent(key, Optional.ofNullable(values.get(key)));
         storeValue(key, value);
-        changedKeys.add(key);
         changeListener.run();
     }
 
@@ -100,20 +122,36 @@ public final class RecordTable<K, V> {
         return counts;
     }
 
-    public void writeChanges(RecordSink sink) {
-        changedKeys.forEach(key -> writeRecord(key, sink));
-        changedKeys.clear();
+    public void writeChanges(int featureVersion, RecordSink sink) {
+        writtenValuesByChangedKey.forEach((key, written) -> {
+            V value = values.get(key);
+            V delta = deltaFormat != null && featureVersion >= FeatureVersion.V5 && written.isPresent() && value != null
+                    ? deltaFormat.computeDelta(written.get(), value)
+                    : null;
+            writeRecord(delta == null ? keyType : deltaKeyType, key, delta == null ? value : delta, sink);
+        });
+        writtenValuesByChangedKey.clear();
     }
 
-    /** Returns a task for each key, which writes the value that the key has when it runs. */
+    /** Returns a task for each key, which writes the value that the key has when it runs. Run them only after {@link #writeChanges}. */
     public List<Runnable> listCopyTasks(RecordSink sink) {
         return values.keySet().stream()
-                .<Runnable>map(key -> () -> writeRecord(key, sink))
+                .<Runnable>map(key -> () -> writeRecord(keyType, key, values.get(key), sink))
                 .toList();
     }
 
     /** Applies a record from the log, or returns false if it is not of this table. */
     public boolean loadRecord(ByteBuffer key, @Nullable ByteBuffer value) {
+        if (deltaFormat != null && key.getShort(0) == deltaKeyType) {
+            K decodedKey = keyCodec.decode(key.position(Short.BYTES));
+            V written = values.get(decodedKey);
+            // Compaction has otherwise removed the earlier record, and its copy follows.
+            if (written != null) {
+                storeValue(
+                        decodedKey, deltaFormat.applyDelta(written, valueCodec.decode(Objects.requireNonNull(value))));
+            }
+            return true;
+        }
         if (key.getShort(0) != keyType) {
             return false;
         }
@@ -135,12 +173,11 @@ public final class RecordTable<K, V> {
                 - (previous == null ? 0 : heapEstimator.applyAsLong(previous));
     }
 
-    private void writeRecord(K key, RecordSink sink) {
+    private void writeRecord(short recordKeyType, K key, @Nullable V value, RecordSink sink) {
         ByteBuffer keyBytes = keyCodec.encode(key);
-        V value = values.get(key);
         sink.addRecord(
                 ByteBuffer.allocate(Short.BYTES + keyBytes.remaining())
-                        .putShort(keyType)
+                        .putShort(recordKeyType)
                         .put(keyBytes)
                         .array(),
                 value == null ? null : Utils.toArray(valueCodec.encode(value)));

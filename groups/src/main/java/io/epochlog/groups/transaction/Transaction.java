@@ -92,7 +92,7 @@ public record Transaction(
     }
 
     /** Protocol version 2 adds one partition at a time, so this copies the others without comparing them. */
-    private List<PartitionId> mergePartitions(List<PartitionId> sortedNewIds) {
+    List<PartitionId> mergePartitions(List<PartitionId> sortedNewIds) {
         PartitionId[] oldIds = partitionIds.toArray(PartitionId[]::new);
         PartitionId[] allIds = new PartitionId[oldIds.length + sortedNewIds.size()];
         int startIndex = 0;

@@ -4,6 +4,7 @@ import io.epochlog.groups.common.TransactionMetrics;
 import io.epochlog.groups.offsets.RecordTable;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.Timer;
 import io.epochlog.testkit.Simulation;
 import java.nio.ByteBuffer;
@@ -54,8 +55,10 @@ final class CoordinatorHost implements TransactionHost {
 
     void commitChanges() {
         for (RecordTable<?, ?> source : List.of(table, postponedTable)) {
-            source.writeChanges((key, value) -> committedRecords.add(
-                    target -> target.loadRecord(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value))));
+            source.writeChanges(
+                    FeatureVersion.LATEST,
+                    (key, value) -> committedRecords.add(target ->
+                            target.loadRecord(ByteBuffer.wrap(key), value == null ? null : ByteBuffer.wrap(value))));
         }
         runAndClear(commitTasks);
     }
