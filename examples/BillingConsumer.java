@@ -60,9 +60,10 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
 
     public static void main(String[] arguments) throws IOException, SQLException, InterruptedException {
         Properties settings = new Properties();
-        try (var reader = Files.newBufferedReader(
-                Path.of(System.getProperty("client.settings", "config/clients/java.properties")))) {
-            settings.load(reader);
+        for (String file : System.getProperty("client.settings", "config/clients/java.properties").split(",")) {
+            try (var reader = Files.newBufferedReader(Path.of(file))) {
+                settings.load(reader);
+            }
         }
         settings.put("bootstrap.servers", arguments[0]);
         Properties adminSettings = new Properties();

@@ -1,3 +1,6 @@
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Properties;
 import org.apache.kafka.common.serialization.Serdes;
@@ -25,8 +28,14 @@ public final class HourlyBilling {
     /** Streams drops a record that is later than this, and counts it in its metric {@code dropped-records-total}. */
     private static final Duration GRACE_PERIOD = Duration.ofDays(35);
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         Properties settings = new Properties();
+        String settingsFile = System.getProperty("client.settings");
+        if (settingsFile != null) {
+            try (var reader = Files.newBufferedReader(Path.of(settingsFile))) {
+                settings.load(reader);
+            }
+        }
         settings.put(StreamsConfig.APPLICATION_ID_CONFIG, "hourly-billing");
         settings.put(StreamsConfig.BOOTSTRAP_SERVERS_CONFIG, arguments[0]);
         settings.put(StreamsConfig.STATE_DIR_CONFIG, arguments[3]);

@@ -26,7 +26,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: 'A controller is not in the quorum. One more failure stops elections.'
+          summary: 'A controller is not in the quorum. Elections stop if most controllers fail.'
       - alert: EpochlogPartitionsOffline
         expr: max by (job) (epochlog_controller_offline_partitions * epochlog_controller_active) > 0
         for: 10s

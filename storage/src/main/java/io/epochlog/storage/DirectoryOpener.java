@@ -10,6 +10,7 @@ import io.epochlog.storage.file.IdentityFiles;
 import io.epochlog.storage.manifest.Checkpoint;
 import io.epochlog.storage.manifest.ManifestWriter;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -85,6 +86,10 @@ public final class DirectoryOpener {
             FileIo.applyToCopies(
                     List.of(IdentityFiles.COPY_PATH, DataDirectory.IDENTITY),
                     path -> disk.openDirect(path).close());
+        } catch (AccessDeniedException e) {
+            throw new OperatorException(
+                    "the node's user may not write " + e.getFile() + "; it must own data.directory and all files in it",
+                    e);
         } catch (IOException | UnsupportedOperationException e) {
             throw new OperatorException(
                     "the file system of data.directory does not support direct I/O (O_DIRECT); use XFS or ext4: " + e,

@@ -37,6 +37,10 @@ public final class ClusterFinalizeUpgradeCommand implements Runnable {
         try {
             cluster.executeRequest(new OperatorRequest.FinalizeUpgrade());
         } catch (CommandException e) {
+            // The operator protocol has no error codes.
+            if (String.valueOf(e.getMessage()).contains(" is denied ")) {
+                throw e;
+            }
             throw new CommandException(
                     e.getMessage()
                             + ". After a timeout or a lost connection the upgrade may still be finalized: repeat the command, and do not roll back",

@@ -177,7 +177,11 @@ public final class TopicOperations {
         TopicValidation.checkFeatureVersion4("a cluster-wide default", image.getFeatureVersion());
         for (Topic topic : image.getTopics()) {
             if (!topic.isInternal()) {
-                checkChange(batch, topic, topic.config().withDefaults(settings), retentionTimeMs);
+                try {
+                    checkChange(batch, topic, topic.config().withDefaults(settings), retentionTimeMs);
+                } catch (RequestException e) {
+                    throw e.withPrefix("the new default cannot apply to topic=" + topic.name() + ": ");
+                }
             }
         }
         batch.countInputs(image.getTopics().size());

@@ -18,6 +18,10 @@ public final class RequestException extends RuntimeException {
         this.error = error;
     }
 
+    public RequestException withPrefix(String prefix) {
+        return new RequestException(error, prefix + getMessage());
+    }
+
     /** Refuses a hidden topic. */
     public static Topic requireTopic(MetadataImage image, UUID topicId) {
         Topic topic = requireStoredTopic(image, topicId);

@@ -154,6 +154,16 @@ class TopicOperationsTest {
                 .doesNotHaveAnyElementsOfTypes(MetadataRecord.PutTopic.class);
     }
 
+    @Test
+    void refusedDefaultNamesConflictingTopic() {
+        cluster.sendRequest(createRequest("events", 1, 3, Map.of("max.compaction.lag.ms", "2")));
+
+        assertThat(cluster.sendRequest(new ControllerRequest.AlterClusterSettings(
+                                Map.of("log.cleaner.min.compaction.lag.ms", "60000"), List.of(), false))
+                        .toString())
+                .contains("topic=events", "exceeds max.compaction.lag.ms=2");
+    }
+
     private ControllerRequest.CreateTopic createRequest(
             String name, int partitionCount, int replicationFactor, Map<String, String> settings) {
         return new ControllerRequest.CreateTopic(

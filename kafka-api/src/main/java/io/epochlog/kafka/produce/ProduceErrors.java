@@ -95,7 +95,8 @@ public final class ProduceErrors {
             AppendResult.Status status, Topic topic, int sizeBytes, long maxTimestampMs) {
         return switch (status) {
             case TOO_LARGE, UNSPLITTABLE ->
-                "a batch of size=" + sizeBytes + " exceeds max.message.bytes="
+                (sizeBytes > topic.config().getMaxMessageBytes() ? "" : "the recompressed remainder of ")
+                        + "a batch of size=" + sizeBytes + " exceeds max.message.bytes="
                         + topic.config().getMaxMessageBytes();
             case TIMESTAMP_AHEAD ->
                 "timestampMs=" + maxTimestampMs

@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 final class LibcFunction {
     private static final int ENOENT = 2;
     private static final int EINTR = 4;
+    private static final int EACCES = 13;
     private static final int MAX_MESSAGE_BYTES = 1024;
 
     private static final MethodHandle DOWNCALL = Linker.nativeLinker()
@@ -52,6 +54,9 @@ final class LibcFunction {
     static long requireSuccess(long result, Path path) throws IOException {
         if (result == -ENOENT) {
             throw new NoSuchFileException(path.toString());
+        }
+        if (result == -EACCES) {
+            throw new AccessDeniedException(path.toString());
         }
         if (result < 0) {
             throw new FileSystemException(path.toString(), null, describeError(result));
