@@ -182,6 +182,16 @@ class DistributionTest {
                 .containsExactly("cluster", "health", "--partitions");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"data.directory=\\\n  a,b,\\\r\n  c,\\\n  d\n", "# comment\\\nshard.count=04\\"})
+    void memoryLimitsFollowTheShardCountInAnySyntax(String setting) throws IOException {
+        Files.writeString(directory.resolve("shards.properties"), "unknown.key=1\n" + setting);
+
+        CommandResult result = runScript("bash -x ./epochlog server --config shards.properties");
+
+        assertThat(result.errorOutput()).contains("-Xmx3584m -XX:MaxDirectMemorySize=4g");
+    }
+
     @Test
     void argumentsAreUtf8InAnyLocale() {
         runScript("LC_ALL=C ./epochlog \"$(printf 'M\\303\\241laga')\"").assertFailure(2, "'M\u00e1laga'");
