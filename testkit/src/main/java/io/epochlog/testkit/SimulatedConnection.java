@@ -120,6 +120,7 @@ final class SimulatedConnection implements PeerConnection {
                 listener = acceptor.apply(this);
             }
         });
+        Objects.requireNonNull(client.listener).handleConnect();
         client.scheduleDelivery();
     }
 

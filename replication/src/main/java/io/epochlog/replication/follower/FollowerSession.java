@@ -155,7 +155,7 @@ final class FollowerSession {
             nextCutLinkReportMs = nowMs + ControllerChannel.CUT_LINK_REPORT_INTERVAL_MS;
             context.controller().reportCutLink(leader);
         }
-        if (link != null && nowMs - link.lastReceiveMs > context.settings().stallTimeoutMs() * 3 / 2) {
+        if (link != null && nowMs - link.lastReceiveMs > link.getSilenceTimeoutMs()) {
             disconnect();
         }
         if (link == null) {
@@ -251,6 +251,7 @@ final class FollowerSession {
         private boolean fetchDue;
         private boolean pollingDisk;
         private boolean sentDiskFull;
+        private boolean accepted;
         private boolean versionNegotiated;
         private long lastReceiveMs;
         private long lastSendMs;
@@ -266,6 +267,17 @@ final class FollowerSession {
                     new FollowerMessage.Hello(
                             context.identity().incarnation(), context.runtime().shardIndex()));
             lastReceiveMs = context.clock().getActiveMs();
+        }
+
+        /** The first message takes up to four round trips: those of TCP, TLS, the handshake and the first fetch. */
+        long getSilenceTimeoutMs() {
+            long timeoutMs = context.settings().stallTimeoutMs() * 3 / 2;
+            return accepted && !versionNegotiated ? 4 * timeoutMs : timeoutMs;
+        }
+
+        @Override
+        public void handleConnect() {
+            accepted = true;
         }
 
         @Override

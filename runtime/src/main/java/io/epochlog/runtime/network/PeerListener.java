@@ -4,6 +4,9 @@ import java.nio.ByteBuffer;
 
 /** Receives the events of one {@link PeerConnection}. */
 public interface PeerListener {
+    /** The host has accepted an outgoing connection. The handshakes take up to two more round trips. */
+    default void handleConnect() {}
+
     /**
      * Handles a message. The buffer is valid only during this call. Throwing {@code MalformedDataException} closes
      * the connection, and {@link #handleClose} follows.

@@ -23,12 +23,12 @@ import java.util.function.Function;
 public final class HostResolver {
     private static final long RECHECK_INTERVAL_MS = 200;
 
-    /** How long a connection waits for a lookup before it uses the name's last address. */
+    /** How long a connection waits for a lookup before it uses the name's last addresses. */
     private static final long LOOKUP_TIMEOUT_MS = 200;
 
     private final IoLoop loop;
     private final Function<String, List<InetAddress>> nameService;
-    private final Map<String, InetAddress> lastAddressesByHost;
+    private final Map<String, List<InetAddress>> lastAddressesByHost;
     private final Set<String> queuedHosts = ConcurrentHashMap.newKeySet();
     private final ExecutorService prefetchExecutor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("resolver-prefetch").daemon().factory());
@@ -48,7 +48,7 @@ public final class HostResolver {
     private HostResolver(
             IoLoop loop,
             Function<String, List<InetAddress>> nameService,
-            Map<String, InetAddress> lastAddressesByHost) {
+            Map<String, List<InetAddress>> lastAddressesByHost) {
         this.loop = loop;
         this.nameService = nameService;
         this.lastAddressesByHost = lastAddressesByHost;
@@ -70,28 +70,30 @@ public final class HostResolver {
     }
 
     /**
-     * Passes the address of {@code endpoint}, which may be unresolved, to {@code onResolved}. While {@code isConnecting}
-     * holds, it repeats the lookup, and runs {@code onMoved} once the name no longer has that address: an attempt to reach a
+     * Passes the addresses of {@code endpoint}, or none if its name is unknown, to {@code onResolved}. While {@code isConnecting}
+     * holds, it repeats the lookup, and runs {@code onMoved} once the name has another address: an attempt to reach a
      * machine that is off would otherwise last until its timeout. All three run on the state thread.
      */
     void resolveEndpoint(
-            Endpoint endpoint, Consumer<InetSocketAddress> onResolved, BooleanSupplier isConnecting, Runnable onMoved) {
-        if (NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host())) {
-            loop.execute(() -> onResolved.accept(new InetSocketAddress(endpoint.host(), endpoint.port())));
+            Endpoint endpoint,
+            Consumer<List<InetSocketAddress>> onResolved,
+            BooleanSupplier isConnecting,
+            Runnable onMoved) {
+        String host = endpoint.host();
+        if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+            loop.execute(() -> onResolved.accept(List.of(new InetSocketAddress(host, endpoint.port()))));
             return;
         }
-        CompletableFuture<List<InetAddress>> lookup =
-                CompletableFuture.supplyAsync(() -> lookUpHost(endpoint.host()), executor);
-        InetAddress lastAddress = lastAddressesByHost.get(endpoint.host());
-        if (lastAddress != null) {
-            var _ = lookup.completeOnTimeout(List.of(lastAddress), LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        CompletableFuture<List<InetAddress>> lookup = CompletableFuture.supplyAsync(() -> lookUpHost(host), executor);
+        List<InetAddress> lastAddresses = lastAddressesByHost.get(host);
+        if (lastAddresses != null) {
+            var _ = lookup.completeOnTimeout(lastAddresses, LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
         }
         var _ = lookup.thenAccept(addresses -> loop.execute(() -> {
-            InetSocketAddress address = addresses.isEmpty()
-                    ? InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port())
-                    : new InetSocketAddress(addresses.getFirst(), endpoint.port());
-            onResolved.accept(address);
-            scheduleRecheck(address, isConnecting, onMoved);
+            onResolved.accept(addresses.stream()
+                    .map(address -> new InetSocketAddress(address, endpoint.port()))
+                    .toList());
+            scheduleRecheck(host, addresses, isConnecting, onMoved);
         }));
     }
 
@@ -104,34 +106,31 @@ public final class HostResolver {
         }
     }
 
-    private void scheduleRecheck(InetSocketAddress address, BooleanSupplier isConnecting, Runnable onMoved) {
+    private void scheduleRecheck(
+            String host, List<InetAddress> addresses, BooleanSupplier isConnecting, Runnable onMoved) {
         loop.scheduleMs(RECHECK_INTERVAL_MS, () -> {
             if (isConnecting.getAsBoolean()) {
-                executor.execute(() -> recheckAddress(address, isConnecting, onMoved));
+                executor.execute(() -> recheckAddresses(host, addresses, isConnecting, onMoved));
             }
         });
     }
 
-    private void recheckAddress(InetSocketAddress address, BooleanSupplier isConnecting, Runnable onMoved) {
-        boolean moved = hasMoved(address);
+    private void recheckAddresses(
+            String host, List<InetAddress> addresses, BooleanSupplier isConnecting, Runnable onMoved) {
+        boolean moved = !addresses.containsAll(lookUpHost(host));
         loop.execute(() -> {
             if (!moved) {
-                scheduleRecheck(address, isConnecting, onMoved);
+                scheduleRecheck(host, addresses, isConnecting, onMoved);
             } else if (isConnecting.getAsBoolean()) {
                 onMoved.run();
             }
         });
     }
 
-    private boolean hasMoved(InetSocketAddress address) {
-        List<InetAddress> addresses = lookUpHost(address.getHostString());
-        return !addresses.isEmpty() && !addresses.contains(address.getAddress());
-    }
-
     private List<InetAddress> lookUpHost(String host) {
         List<InetAddress> addresses = nameService.apply(host);
         if (!addresses.isEmpty()) {
-            lastAddressesByHost.put(host, addresses.getFirst());
+            lastAddressesByHost.put(host, addresses);
         }
         return addresses;
     }

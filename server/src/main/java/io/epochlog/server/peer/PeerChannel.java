@@ -60,6 +60,7 @@ final class PeerChannel implements PeerConnection {
 
     private final Runnable flushTask = this::flushMessages;
     private IoLoop loop;
+    private @Nullable SocketConnector connector;
     private @Nullable Channel channel;
     private @Nullable PeerListener listener;
     private @Nullable MessageFraming framing;
@@ -104,6 +105,18 @@ final class PeerChannel implements PeerConnection {
 
     Channel getChannel() {
         return Objects.requireNonNull(channel);
+    }
+
+    /** Closing this connection cancels {@code socketConnector}. */
+    void startConnector(SocketConnector socketConnector) {
+        connector = socketConnector;
+        socketConnector.startNextAttempt();
+    }
+
+    void reportConnect() {
+        if (listener != null) {
+            listener.handleConnect();
+        }
     }
 
     /** Installs the pipeline. */
@@ -245,6 +258,9 @@ final class PeerChannel implements PeerConnection {
         boolean wasOpen = !closed;
         closed = true;
         listener = null;
+        if (connector != null) {
+            connector.cancelAttempts();
+        }
         cancelHandshakeTimer();
         return wasOpen;
     }

@@ -21,6 +21,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,13 +63,24 @@ public final class TcpPeerNetwork implements PeerNetwork {
             long connectTimeoutMs,
             int maxAcceptedCount,
             @Nullable PeerTls tls) {
+        this(localNodeId, versions, loop, connectTimeoutMs, maxAcceptedCount, tls, new HostResolver(loop));
+    }
+
+    TcpPeerNetwork(
+            int localNodeId,
+            ProtocolVersions versions,
+            IoLoop loop,
+            long connectTimeoutMs,
+            int maxAcceptedCount,
+            @Nullable PeerTls tls,
+            HostResolver resolver) {
         this.localNodeId = localNodeId;
         this.versions = versions;
         this.loop = loop;
         this.connectTimeoutMs = connectTimeoutMs;
         this.maxAcceptedCount = maxAcceptedCount;
         this.tls = tls;
-        resolver = new HostResolver(loop);
+        this.resolver = resolver;
         shardIndex = 0;
     }
 
@@ -134,39 +146,44 @@ public final class TcpPeerNetwork implements PeerNetwork {
         connection.setListener(listener);
         resolver.resolveEndpoint(
                 endpoint,
-                address -> connectSocket(connection, address, offer),
+                addresses -> connectSocket(connection, endpoint, addresses, offer),
                 connection::isConnecting,
                 () -> connection.abort(CloseReason.CLOSED));
         return connection;
     }
 
-    private void connectSocket(PeerChannel connection, InetSocketAddress address, Handshake offer) {
+    private void connectSocket(
+            PeerChannel connection, Endpoint endpoint, List<InetSocketAddress> addresses, Handshake offer) {
         if (connection.isClosed()) {
             return;
         }
-        if (address.isUnresolved()) {
-            log.logWarning("Cannot resolve host=" + address.getHostString() + " of node.id=" + offer.receiverId());
+        if (addresses.isEmpty()) {
+            log.logWarning("Cannot resolve host=" + endpoint.host() + " of node.id=" + offer.receiverId());
             connection.abort(CloseReason.CLOSED);
             return;
         }
+        connection.startConnector(new SocketConnector(
+                loop,
+                addresses,
+                this::createChannel,
+                channel -> {
+                    connection.attachChannel(channel, tls == null ? null : tls.initiator());
+                    connection.sendHandshake(offer);
+                    connection.reportConnect();
+                },
+                connection::abort));
+    }
+
+    private @Nullable Channel createChannel() {
         Channel channel;
         try {
             channel = loop.getTransport().getChannelFactory().newChannel();
         } catch (ChannelException failure) {
             log.logWarning("Cannot create a socket: " + failure.getCause());
-            connection.abort(CloseReason.CLOSED);
-            return;
+            return null;
         }
-        connection.attachChannel(channel, tls == null ? null : tls.initiator());
         registerChannel(channel);
-        var _ = channel.connect(address)
-                .addListener(result -> loop.runGuarded(() -> {
-                    if (result.isSuccess()) {
-                        connection.sendHandshake(offer);
-                    } else {
-                        connection.abort(classifyConnectFailure(result.cause()));
-                    }
-                }));
+        return channel;
     }
 
     /**

@@ -7,17 +7,13 @@ import io.epochlog.server.LoopFixture;
 import io.epochlog.server.loop.Transport;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 @Timeout(60)
 class HostResolverTest {
@@ -28,23 +24,6 @@ class HostResolverTest {
     void stopThreads() throws InterruptedException {
         delayedAnswer.complete(List.of());
         fixture.stopLoops();
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void repeatedAttemptsUseEachAddressOfAName() throws Exception {
-        List<InetAddress> hostAddresses =
-                List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.3"));
-        HostResolver resolver = new HostResolver(fixture.startLoop(Transport.NIO), _ -> hostAddresses);
-        BlockingQueue<InetSocketAddress> addresses = new LinkedBlockingQueue<>();
-        Set<InetAddress> usedAddresses = new HashSet<>();
-
-        for (int attempt = 0; attempt < 10; attempt++) {
-            resolver.resolveEndpoint(new Endpoint("controller", 9093), addresses::add, () -> false, () -> {});
-            usedAddresses.add(LoopFixture.takeNext(addresses).getAddress());
-        }
-
-        assertThat(usedAddresses).isEqualTo(Set.copyOf(hostAddresses));
     }
 
     @Test
@@ -60,10 +39,10 @@ class HostResolverTest {
         resolver.prefetchAddress("last");
         silence.join();
 
-        BlockingQueue<InetSocketAddress> addresses = new LinkedBlockingQueue<>();
+        BlockingQueue<List<InetSocketAddress>> addresses = new LinkedBlockingQueue<>();
         resolver.resolveEndpoint(new Endpoint("broker", 9093), addresses::add, () -> false, () -> {});
 
         assertThat(LoopFixture.takeNext(addresses))
-                .isEqualTo(new InetSocketAddress(InetAddress.getLoopbackAddress(), 9093));
+                .containsExactly(new InetSocketAddress(InetAddress.getLoopbackAddress(), 9093));
     }
 }

@@ -203,6 +203,45 @@ class TcpPeerNetworkTest {
     }
 
     @Test
+    void connectsToALaterAddressWhileOneRefusesAndOneIsSilent() throws Exception {
+        InetAddress silentAddress = InetAddress.ofLiteral("127.0.0.3");
+        // Linux drops further SYNs once the accept queue holds one connection more than the backlog.
+        try (ServerSocket _ = new ServerSocket(port, 1, silentAddress);
+                Socket _ = new Socket(silentAddress, port);
+                Socket _ = new Socket(silentAddress, port)) {
+            connect(
+                    createNetwork(InetAddress.ofLiteral("127.0.0.2"), silentAddress, InetAddress.getLoopbackAddress()),
+                    ACCEPTOR_ID,
+                    port,
+                    PeerService.RAFT);
+
+            assertThat(takeNext(initiatorEvents.events)).isNotInstanceOf(CloseReason.class);
+        }
+    }
+
+    @Test
+    void reportsRefusedOnceEveryAddressHasRefused() throws Exception {
+        connect(
+                createNetwork(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.3")),
+                ACCEPTOR_ID,
+                port,
+                PeerService.RAFT);
+
+        assertThat(takeNext(initiatorEvents.events)).isEqualTo(CloseReason.REFUSED);
+    }
+
+    private TcpPeerNetwork createNetwork(InetAddress... hostAddresses) {
+        return new TcpPeerNetwork(
+                1,
+                ProtocolVersions.SUPPORTED,
+                loop,
+                LoopFixture.TIMEOUT_MS,
+                16,
+                null,
+                new HostResolver(loop, _ -> List.of(hostAddresses)));
+    }
+
+    @Test
     void reportsRefusedWhereNoProcessListens() throws Exception {
         try (Socket boundWithoutListening = new Socket()) {
             boundWithoutListening.bind(LoopFixture.ANY_LOOPBACK_PORT);

@@ -126,6 +126,11 @@ final class SessionProxy {
         }
 
         @Override
+        public void handleConnect() {
+            follower.handleConnect();
+        }
+
+        @Override
         public void handleMessage(ByteBuffer message) {
             ByteBuffer copy =
                     ByteBuffer.allocate(message.remaining()).put(message).flip();

@@ -16,7 +16,6 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ISR membership under continuous load, while replication takes hundreds of milliseconds. */
 final class SlowLinkTest {
@@ -54,7 +53,6 @@ final class SlowLinkTest {
 
     /** Models a round trip of 800 ms. The simulated handshake ignores link delays, so a blocked link stands for its duration. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void followerKeepsItsFirstConnectionAfterASlowHandshake() {
         long endOffset = Scenario.runSetUp(() -> {
             long roundTripMs = 800;
