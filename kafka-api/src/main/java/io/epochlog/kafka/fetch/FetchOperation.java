@@ -285,12 +285,12 @@ final class FetchOperation implements ConsumerState.FetchState, FetchPart.Listen
             return;
         }
         long recordBytes = remoteParts.isEmpty() ? localBytes : limitParts(localBytes, limitBytes);
-        if (grantedBytes == 0 && context.budget().mustReserveResponse(recordBytes)) {
+        if (grantedBytes == 0 && connection.getUnsentResponses().mustReserveResponse(recordBytes)) {
             localPart.discardSelection();
             if (!reservation.hasWaited() && !isResponseUrgent()) {
                 remoteParts.forEach(PartClient::discardResults);
                 resultsRequested = false;
-                reservation.startWait(recordBytes);
+                reservation.startWait(connection.getUnsentResponses().selectAccount(recordBytes), recordBytes);
                 return;
             }
             remoteParts.forEach(PartClient::omitRecords);
@@ -343,7 +343,8 @@ final class FetchOperation implements ConsumerState.FetchState, FetchPart.Listen
     private void sendResponse(long recordBytes) {
         Exchange current = takeExchange();
         responseMs = context.getLoop().getMonotonicMs();
-        reservation.releaseBytes();
+        reservation.endRequest(recordBytes);
+        connection.getUnsentResponses().recordResponse(recordBytes);
         List<FetchResult> results = handler.beginResponse();
         localPart.completeResults(current.getVersion(), incremental, results);
         boolean redirected = localPart.isRedirected();

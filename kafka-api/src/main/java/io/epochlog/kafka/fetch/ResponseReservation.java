@@ -19,7 +19,9 @@ final class ResponseReservation {
 
     private MemoryAccount.@Nullable Reservation reservation;
     private @Nullable Timer timer;
+    private long reservedBytes;
     private long grantedBytes;
+    private boolean waited;
 
     ResponseReservation(BrokerContext context, Runnable onEnd) {
         this.context = context;
@@ -28,7 +30,7 @@ final class ResponseReservation {
 
     /** Returns whether the current request has waited. */
     boolean hasWaited() {
-        return reservation != null;
+        return waited;
     }
 
     boolean isWaiting() {
@@ -40,12 +42,34 @@ final class ResponseReservation {
         return grantedBytes;
     }
 
-    void startWait(long sizeBytes) {
+    void startWait(MemoryAccount account, long sizeBytes) {
+        if (sizeBytes != reservedBytes) {
+            releaseBytes();
+        }
+        waited = true;
         timer = context.getLoop().scheduleMs(MAX_WAIT_MS, this::endWait);
-        reservation = context.budget().selectResponseAccount(sizeBytes).reserveBytes(sizeBytes, _ -> {
-            grantedBytes = sizeBytes;
+        if (reservation == null) {
+            reservedBytes = sizeBytes;
+            reservation = account.reserveBytes(sizeBytes, _ -> handleGrant());
+        }
+    }
+
+    /** A response without records leaves an ungranted reservation queued, or a queue of over {@link #MAX_WAIT_MS} could starve the client. */
+    void endRequest(long recordBytes) {
+        waited = false;
+        cancelTimer();
+        if (recordBytes > 0 || grantedBytes > 0) {
+            releaseBytes();
+        }
+    }
+
+    private void handleGrant() {
+        if (waited) {
+            grantedBytes = reservedBytes;
             endWait();
-        });
+        } else {
+            releaseBytes();
+        }
     }
 
     /** Ends the wait, if any. */

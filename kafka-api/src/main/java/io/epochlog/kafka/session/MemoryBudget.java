@@ -13,7 +13,8 @@ import io.epochlog.runtime.Metrics;
  * @param diskReads disk reads, until their records are encoded; further ones wait
  * @param responses responses that the kernel has not taken; they shorten further Fetch responses
  * @param mediumResponses the part of those in connections that hold at most 2 MiB; further Fetch responses of that size wait
- * @param largeResponses the part in the other connections; further larger Fetch responses wait
+ * @param fastLargeResponses the part in other connections whose previous large response left quickly, and that found largeResponses full
+ * @param largeResponses the part in the remaining connections; further larger Fetch responses wait
  * @param cursors fetch sessions; over the limit, large ones end with their request
  * @param copiedRecords records that wait to be sent by another shard; over the limit, further responses get none
  */
@@ -24,6 +25,7 @@ public record MemoryBudget(
         MemoryAccount diskReads,
         MemoryAccount responses,
         MemoryAccount mediumResponses,
+        MemoryAccount fastLargeResponses,
         MemoryAccount largeResponses,
         MemoryAccount cursors,
         MemoryAccount copiedRecords) {
@@ -38,9 +40,9 @@ public record MemoryBudget(
 
     private static final int RESPONSE_BYTES = 64 << 20;
     private static final int MEDIUM_RESPONSES_BYTES = 96 << 20;
-    private static final int MAX_MEDIUM_RESPONSE_BYTES = 2 << 20;
+    private static final int FAST_LARGE_RESPONSES_BYTES = 24 << 20;
     private static final int CURSOR_BYTES = 64 << 20;
-    private static final int MIN_FETCH_BYTES = 128 * 1024;
+    static final int MIN_FETCH_BYTES = 128 * 1024;
     private static final int FREE_BYTES_PER_FETCH_BYTE = 8;
 
     public static MemoryBudget createBudget(KafkaApiSettings settings, Metrics metrics) {
@@ -52,6 +54,7 @@ public record MemoryBudget(
                 new MemoryAccount(settings.maxColdReadBytes()),
                 new MemoryAccount(RESPONSE_BYTES),
                 new MemoryAccount(MEDIUM_RESPONSES_BYTES),
+                new MemoryAccount(FAST_LARGE_RESPONSES_BYTES),
                 new MemoryAccount(RESPONSE_BYTES),
                 new MemoryAccount(CURSOR_BYTES),
                 new MemoryAccount(RESPONSE_BYTES));
@@ -83,18 +86,5 @@ public record MemoryBudget(
     public int limitFetchBytes(int requestedBytes) {
         long shareBytes = Math.max(MIN_FETCH_BYTES, responses.getFreeBytes() / FREE_BYTES_PER_FETCH_BYTE);
         return responses.getUsedBytes() == 0 ? requestedBytes : (int) Math.min(requestedBytes, shareBytes);
-    }
-
-    /** Returns whether a Fetch response with {@code recordBytes} has to reserve them first. */
-    public boolean mustReserveResponse(long recordBytes) {
-        MemoryAccount account = selectResponseAccount(recordBytes);
-        return recordBytes > MIN_FETCH_BYTES
-                && account.getUsedBytes() > 0
-                && (recordBytes > account.getFreeBytes() || account.getReservationCount() > 0);
-    }
-
-    /** Ordinary responses have their own share, so that they never wait for consumers of very large records. */
-    public MemoryAccount selectResponseAccount(long sizeBytes) {
-        return sizeBytes <= MAX_MEDIUM_RESPONSE_BYTES ? mediumResponses : largeResponses;
     }
 }

@@ -39,6 +39,7 @@ public final class Session extends ClientState {
 
     private final AcknowledgementTimer acknowledgementTimer;
     private final DiskReadQueue diskReads;
+    private final UnsentResponses unsentResponses;
     private final SessionGroupClient groupClient;
 
     /** The ends of the list of unanswered requests. It is linked through the exchanges, which saves cache misses. */
@@ -120,6 +121,7 @@ public final class Session extends ClientState {
         super(context, registry, connection);
         this.decoder = decoder;
         diskReads = new DiskReadQueue(context.budget().diskReads());
+        unsentResponses = new UnsentResponses(context);
         groupClient = new SessionGroupClient(this);
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
         acceptMs = context.getLoop().getMonotonicMs();
@@ -135,6 +137,7 @@ public final class Session extends ClientState {
         super(shard, connection, previous);
         decoder = shard.decoder();
         diskReads = new DiskReadQueue(context.budget().diskReads());
+        unsentResponses = new UnsentResponses(context);
         groupClient = new SessionGroupClient(this);
         acknowledgementTimer = new AcknowledgementTimer(context, this::enqueueByPriority);
         requestReceived = true;
@@ -506,8 +509,7 @@ public final class Session extends ClientState {
     }
 
     void closeIfOutputStalled() {
-        if (unsentBytes > 0
-                && context.budget().selectResponseAccount(unsentBytes).getReservationCount() > 0) {
+        if (unsentResponses.isDelayingOthers()) {
             connection.closeIfOutputStalled();
         }
     }
@@ -652,11 +654,12 @@ public final class Session extends ClientState {
     }
 
     private void setUnsentBytes(long sizeBytes) {
-        context.budget().responses().addBytes(sizeBytes - unsentBytes);
-        // Adding first grants no reservation for bytes that are still unsent.
-        context.budget().selectResponseAccount(sizeBytes).addBytes(sizeBytes);
-        context.budget().selectResponseAccount(unsentBytes).addBytes(-unsentBytes);
         unsentBytes = sizeBytes;
+        unsentResponses.setSizeBytes(sizeBytes);
+    }
+
+    public UnsentResponses getUnsentResponses() {
+        return unsentResponses;
     }
 
     private void startWaitingExchanges() {

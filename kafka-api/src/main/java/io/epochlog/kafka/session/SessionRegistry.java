@@ -245,6 +245,7 @@ public final class SessionRegistry {
     /** Clients that have stopped reading must not keep the memory for which others' responses wait. */
     private void closeStalledReaders() {
         if (budget.mediumResponses().getReservationCount()
+                        + budget.fastLargeResponses().getReservationCount()
                         + budget.largeResponses().getReservationCount()
                 > 0) {
             listSessions().forEach(Session::closeIfOutputStalled);

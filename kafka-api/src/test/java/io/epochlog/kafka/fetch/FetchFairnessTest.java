@@ -19,8 +19,6 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** No partition or connection waits forever behind another. */
 class FetchFairnessTest {
@@ -76,7 +74,6 @@ class FetchFairnessTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
     void fastReaderOfLargeBatchesDoesNotWaitForSlowOnes() {
         LargeBatchFixture fixture = new LargeBatchFixture();
         fixture.slowReader.setUnsentBytes(0);
@@ -87,6 +84,41 @@ class FetchFairnessTest {
         fixture.cluster.simulation.runForMs(200);
 
         assertThat(fastReader.getResponseCount()).isEqualTo(2);
+    }
+
+    @Test
+    void readerWaitsAgainAfterASlowTransfer() {
+        LargeBatchFixture fixture = new LargeBatchFixture();
+        fixture.slowReader.setUnsentBytes(0);
+        TestClient reader = fixture.startFetch();
+        reader.setUnsentBytes(3_000_000);
+        fixture.cluster.simulation.runForMs(1_000);
+        reader.setUnsentBytes(0);
+        fixture.slowReader.setUnsentBytes(100 * MIB);
+
+        reader.sendRequest(Requests.createFetch(fixture.topic, Requests.createPosition(0, 0)));
+        fixture.cluster.simulation.runForMs(200);
+
+        assertThat(reader.getResponseCount()).isEqualTo(1);
+    }
+
+    @Test
+    void readerKeepsItsQueuePositionAfterTheTimeout() {
+        LargeBatchFixture fixture = new LargeBatchFixture();
+        TestClient earlier = fixture.startFetch();
+        fixture.cluster.simulation.runForMs(5_000);
+        TestClient later = fixture.startFetch();
+        assertThat(receiveOffsets(earlier)).isEmpty();
+        earlier.sendRequest(Requests.createFetch(fixture.topic, Requests.createPosition(0, 0)));
+        fixture.cluster.simulation.runForMs(200);
+        List<TestClient> answered = new ArrayList<>();
+        List.of(earlier, later).forEach(consumer -> consumer.responseListener = () -> answered.add(consumer));
+
+        fixture.slowReader.setUnsentBytes(0);
+        fixture.cluster.simulation.runForMs(10);
+
+        assertThat(answered).containsExactly(earlier, later);
+        assertThat(receiveOffsets(earlier)).containsExactly(0L);
     }
 
     @Test
