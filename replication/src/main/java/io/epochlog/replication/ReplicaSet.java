@@ -152,6 +152,7 @@ final class ReplicaSet {
     void close(Runnable onIdle) {
         closed = true;
         replicas.values().forEach(replica -> replica.closeRole(-1));
+        replicas.values().forEach(Replica::abandonWaitingRewrite);
         leaders.close();
         followers.close();
         retiredLogs.close();

@@ -65,6 +65,13 @@ public final class Replica {
         };
     }
 
+    /** Ends a rewrite that has to wait for disk space, as a crash would. The role must be closed. */
+    public void abandonWaitingRewrite() {
+        if (rewriting) {
+            log.abandonWaitingRewrite(beginRewrite(() -> {}));
+        }
+    }
+
     private boolean requiresQuarantine(LogPosition position, PartitionState state) {
         return state.requiresQuarantine(log.getEpochHistory().findEpochAt(position.offset()));
     }

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Consumers and replicas that are older than the default limits of histories and lineages. All replicas hold offsets 0 to 2. */
 final class PrunedEpochScenarioTest {
@@ -236,8 +235,7 @@ final class PrunedEpochScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void quarantineLargerThanTheFreeSpaceBlocksNoOtherPartitionAfterClusterRecovery() {
+    void quarantineLargerThanTheFreeSpaceBlocksNoOtherPartitionAfterClusterRecovery() throws IOException {
         PartitionState otherPartition = Scenario.runSetUp(() -> {
             assertThat(listOtherIsrAfterRestoringLargeLog(true)).contains(C);
             scenario.cluster.restoreControllers(Map.of());
@@ -250,6 +248,7 @@ final class PrunedEpochScenarioTest {
             return Objects.requireNonNull(scenario.getImage().findPartition(new PartitionId(Scenario.TOPIC_ID, 1)));
         });
         assertThat(otherPartition.leader()).as("leader of partition 1").isNotNull();
+        assertLogIsKeptUntilItsCopyFits(C);
     }
 
     @Test

@@ -120,6 +120,12 @@ public interface PartitionLog {
     /** Copies the batches from {@code offset} on to quarantine, and keeps them. {@code onSaved} is as for {@link #truncate}. */
     void quarantineSuffix(long offset, Runnable onSaved);
 
+    /**
+     * Gives up the {@link #truncate}, {@link #quarantineSuffix} or {@link #installSnapshot} in progress if its copy to quarantine
+     * has to wait for disk space. The log is then unchanged, and {@code onAbandoned} runs instead of that call's callback.
+     */
+    void abandonWaitingRewrite(Runnable onAbandoned);
+
     /** Raises the high watermark, if {@code offset} is higher. It may pass the durable position. */
     void advanceHighWatermark(long offset);
 

@@ -35,6 +35,7 @@ final class LogRewriter {
     private final PartitionId partitionId;
     private final ProducerTracker producers;
     private final DurabilityTracker durability;
+    private @Nullable Runnable abandonCallback;
 
     LogRewriter(PartitionContext shared, LogState log, ProducerTracker producers, DurabilityTracker durability) {
         this.producers = producers;
@@ -46,8 +47,27 @@ final class LogRewriter {
         partitionId = log.getPartitionId();
     }
 
-    void truncateLog(LogPosition position, boolean quarantine, Runnable onApplied) {
+    void abandonWaitingRewrite(Runnable onAbandoned) {
+        abandonCallback = onAbandoned;
+    }
+
+    private void beginRewrite() {
         log.checkNotDeleted();
+        abandonCallback = null;
+    }
+
+    private boolean tryAbandon(Runnable cleanup) {
+        Runnable callback = abandonCallback;
+        if (callback != null) {
+            abandonCallback = null;
+            cleanup.run();
+            callback.run();
+        }
+        return callback != null;
+    }
+
+    void truncateLog(LogPosition position, boolean quarantine, Runnable onApplied) {
+        beginRewrite();
         Invariants.checkState(
                 position.offset() >= log.getLogStartOffset()
                         && log.getHistory().containsPosition(position, log.getLogEndOffset()),
@@ -58,7 +78,7 @@ final class LogRewriter {
                 log.getLogEndOffset(),
                 log.getHistory().getEntries());
         Runnable truncation =
-                () -> removeSuffix(position.offset(), quarantine, () -> applyTruncation(position), onApplied);
+                () -> removeSuffix(position.offset(), quarantine, () -> applyTruncation(position), () -> {}, onApplied);
         CachedBatches batches = log.getCachedBatches();
         if (batches.getBaseOffset(batches.findIndex(position.offset())) >= position.offset()
                 || position.offset() >= log.getCompaction().point()) {
@@ -73,8 +93,8 @@ final class LogRewriter {
     }
 
     void quarantineSuffix(long offset, Runnable onSaved) {
-        log.checkNotDeleted();
-        removeSuffix(offset, true, () -> {}, onSaved);
+        beginRewrite();
+        removeSuffix(offset, true, () -> {}, () -> {}, onSaved);
     }
 
     void createSnapshotBelowStart(long offset, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
@@ -108,7 +128,7 @@ final class LogRewriter {
     }
 
     void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied) {
-        log.checkNotDeleted();
+        beginRewrite();
         ByteBuffer source = snapshot.producerState();
         Invariants.checkState(
                 source.remaining() % ProducerBlocks.BLOCK_BYTES == 0,
@@ -129,10 +149,12 @@ final class LogRewriter {
                                 journal.getState().getFeatureVersion(),
                                 context.loop().getWallClockMs()),
                 snapshot.openTransactions());
-        removeSuffix(log.getLogStartOffset(), quarantine, () -> applySnapshot(copy), () -> {
-            shared.producerFiles().deleteFileIfUnused(partitionId, copy.producerFile());
-            onApplied.run();
-        });
+        removeSuffix(
+                log.getLogStartOffset(),
+                quarantine,
+                () -> applySnapshot(copy),
+                () -> shared.producerFiles().deleteFileIfUnused(partitionId, copy.producerFile()),
+                onApplied);
     }
 
     /**
@@ -148,7 +170,7 @@ final class LogRewriter {
         if (batch == null) {
             context.loop().execute(onApplied);
         } else {
-            removeSuffix(batch.offset(), true, null, () -> applyTruncation(batch), onApplied);
+            removeSuffix(batch.offset(), true, null, () -> false, () -> applyTruncation(batch), onApplied);
         }
     }
 
@@ -167,18 +189,27 @@ final class LogRewriter {
                             ? () -> applySnapshot(LogSnapshot.EMPTY)
                             : () -> applyTruncation(
                                     new LogPosition(log.getHistory().findEpochAt(offset - 1), offset));
-                    createQuarantineWriter(null, change, onApplied).saveDamagedSuffix(offset);
+                    createQuarantineWriter(null, () -> false, change, onApplied).saveDamagedSuffix(offset);
                 });
     }
 
-    private void removeSuffix(long offset, boolean quarantine, Runnable change, Runnable onApplied) {
-        removeSuffix(offset, quarantine, shared.quarantineSpace(), change, onApplied);
+    /** {@code cleanup} also runs if the rewrite is abandoned. */
+    private void removeSuffix(long offset, boolean quarantine, Runnable change, Runnable cleanup, Runnable onApplied) {
+        removeSuffix(offset, quarantine, shared.quarantineSpace(), () -> tryAbandon(cleanup), change, () -> {
+            cleanup.run();
+            onApplied.run();
+        });
     }
 
     private void removeSuffix(
-            long offset, boolean quarantine, @Nullable QuarantineSpace space, Runnable change, Runnable onApplied) {
+            long offset,
+            boolean quarantine,
+            @Nullable QuarantineSpace space,
+            BooleanSupplier tryAbandon,
+            Runnable change,
+            Runnable onApplied) {
         if (quarantine && offset < log.getLogEndOffset()) {
-            createQuarantineWriter(space, change, onApplied).saveSuffix(offset);
+            createQuarantineWriter(space, tryAbandon, change, onApplied).saveSuffix(offset);
         } else {
             change.run();
             context.loop().execute(onApplied);
@@ -186,8 +217,8 @@ final class LogRewriter {
     }
 
     private QuarantineWriter createQuarantineWriter(
-            @Nullable QuarantineSpace space, Runnable change, Runnable onApplied) {
-        return new QuarantineWriter(context, log, journal.getCache(), journal.getWal(), space, () -> {
+            @Nullable QuarantineSpace space, BooleanSupplier tryAbandon, Runnable change, Runnable onApplied) {
+        return new QuarantineWriter(context, log, journal.getCache(), journal.getWal(), space, tryAbandon, () -> {
             if (!log.isDeleted()) {
                 change.run();
             }

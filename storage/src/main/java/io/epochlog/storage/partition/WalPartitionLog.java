@@ -210,6 +210,11 @@ public final class WalPartitionLog implements PartitionLog {
     }
 
     @Override
+    public void abandonWaitingRewrite(Runnable onAbandoned) {
+        rewriter.abandonWaitingRewrite(onAbandoned);
+    }
+
+    @Override
     public void quarantineSuffix(long offset, Runnable onSaved) {
         rewriter.quarantineSuffix(offset, onSaved);
     }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class QuarantineWriter {
     private final LogState log;
     private final TailCache cache;
     private final @Nullable QuarantineSpace space;
+    private final BooleanSupplier tryAbandon;
     private final Runnable onSaved;
     private final String label;
     private final String path;
@@ -57,7 +59,7 @@ public final class QuarantineWriter {
 
     /**
      * The WAL position makes the file names unique. {@code space} is null if the whole broker waits for the copy, which may then use
-     * all free space.
+     * all free space. While the copy waits for space, it has no file, and ends without {@code onSaved} once {@code tryAbandon} returns true.
      */
     public QuarantineWriter(
             StoreContext context,
@@ -65,7 +67,9 @@ public final class QuarantineWriter {
             TailCache cache,
             WalWriter wal,
             @Nullable QuarantineSpace space,
+            BooleanSupplier tryAbandon,
             Runnable onSaved) {
+        this.tryAbandon = tryAbandon;
         this.context = context;
         this.log = log;
         this.cache = cache;
@@ -250,6 +254,9 @@ public final class QuarantineWriter {
     }
 
     private void waitForSpace(QuarantineSpace sharedSpace, long sizeBytes, long attemptCount) {
+        if (tryAbandon.getAsBoolean()) {
+            return;
+        }
         if (attemptCount % StoreContext.ATTEMPTS_PER_WARNING == 0) {
             LOG.error(
                     "The replica of partition={} waits for disk space: its copy of sizeBytes={} to path={} needs usableBytes={}",
