@@ -23,8 +23,6 @@ import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Damage in extents and their references, and files that cannot be written or opened. */
 public final class DamagedFileTest {
@@ -158,9 +156,27 @@ public final class DamagedFileTest {
         }
     }
 
-    /** The name of a partition's directory is fixed, and a checkpoint needs all logs. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void logIsRepairedOutsideItsDirectoryWithACorruptInode() {
+        ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, 10);
+        StoreFixture fixture = replicas.getStore(0);
+        fixture.disk.corruptInode(DataDirectory.getPartitionDirectory(StoreFixture.PARTITION));
+        replicas.restartAll();
+        replicas.commitEpoch(3, 50, 200);
+        fixture.forceCheckpoint();
+        replicas.awaitIntactLogs();
+
+        replicas.restartAll();
+        replicas.commitEpoch(4, 60, 200);
+        fixture.forceCheckpoint();
+        fixture.simulation.runForMs(10_000);
+
+        replicas.evictCaches();
+        assertThat(fixture.readLog(fixture.getLog())).isEqualTo(replicas.batches);
+    }
+
+    /** A checkpoint needs all logs. */
+    @Test
     void checkpointsContinueWithAnUnusablePartitionDirectory() throws IOException {
         ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, 10);
         StoreFixture fixture = replicas.getStore(0);

@@ -287,6 +287,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void createDirectories(String directory) throws IOException {
+        checkInode(directory);
         if (!exists(directory)) {
             createDirectories(DirectoryTree.getParent(directory));
             requireFreeInode(directory);
@@ -298,6 +299,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void syncDirectory(String directory) throws IOException {
+        checkInode(directory);
         requireDirectory(directory);
         countOperation();
         tree.syncDirectory(directory);
@@ -377,8 +379,12 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void checkInode(String path) throws FileSystemException {
-        if (!corruptInodes.isEmpty() && corruptInodes.contains(tree.getEntries().get(path))) {
-            throw new FileSystemException(path, null, "Bad message");
+        for (String prefix = path;
+                !corruptInodes.isEmpty() && !prefix.isEmpty();
+                prefix = DirectoryTree.getParent(prefix)) {
+            if (corruptInodes.contains(tree.getEntries().get(prefix))) {
+                throw new FileSystemException(path, null, "Bad message");
+            }
         }
     }
 

@@ -293,6 +293,8 @@ final class LogFlush {
     private Segment createSegment(SegmentAppender.Source source, int firstIndex) throws IOException {
         CachedBatches batches = source.batches();
         return policy.createSegment(
+                context.disk(),
+                partitionId,
                 nextFileId++,
                 batches.getBaseOffset(firstIndex),
                 batches.getEndMark(firstIndex).appendTimeMs());
@@ -301,9 +303,7 @@ final class LogFlush {
     /** Also recreates a directory or segment file that was deleted meanwhile, so that new batches are stored and the earlier ones can be repaired. */
     private void prepareDirectory(Segment segment, String path) throws IOException {
         if (segment.sizeBytes() == 0 || !context.disk().exists(path)) {
-            String directory = segment.getFormatVersion() == 1
-                    ? DataDirectory.LOGS
-                    : DataDirectory.getPartitionDirectory(partitionId);
+            String directory = segment.getDirectory(partitionId);
             segment.listPaths(partitionId).forEach(context.activeFiles()::closeFile);
             context.disk().createDirectories(directory);
             unsyncedDirectories.add(directory);

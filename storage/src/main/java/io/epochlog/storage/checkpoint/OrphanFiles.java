@@ -128,7 +128,7 @@ public final class OrphanFiles {
                 : Stream.ofNullable(logsByDirectory.get(directory)).toList()) {
             paths.addAll(image.storedLog().listSnapshotPaths(image.partitionId()));
             for (Segment segment : image.storedLog().segments()) {
-                if (topLevel == (segment.getFormatVersion() == 1)) {
+                if (topLevel == segment.isInLogsDirectory()) {
                     paths.addAll(segment.listPaths(image.partitionId()));
                 }
             }

@@ -1,10 +1,14 @@
 package io.epochlog.storage.checkpoint;
 
+import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.disk.Disk;
+import io.epochlog.runtime.disk.MediaErrors;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.reader.StoredLog;
 import io.epochlog.storage.segment.Segment;
 import io.epochlog.storage.segment.SegmentDetails;
+import java.io.IOException;
 
 /**
  * The format and size of the segments that are written at {@code featureVersion}. Retention frees whole segments, so a
@@ -28,13 +32,35 @@ public record SegmentPolicy(StorageSettings settings, int featureVersion) {
 
     /** {@code firstAppendTimeMs} is the stamp of the batch at {@code baseOffset}. */
     public Segment createSegment(long fileId, long baseOffset, long firstAppendTimeMs) {
+        return createSegment(SegmentDetails.DATA_DIRECTORY, fileId, baseOffset, firstAppendTimeMs);
+    }
+
+    /** Like {@link #createSegment(long, long, long)}, and creates its directory. It avoids one with a bad inode, which only fsck can remove. Blocks. */
+    public Segment createSegment(
+            Disk disk, PartitionId partitionId, long fileId, long baseOffset, long firstAppendTimeMs)
+            throws IOException {
+        Segment segment = createSegment(fileId, baseOffset, firstAppendTimeMs);
+        try {
+            disk.createDirectories(segment.getDirectory(partitionId));
+            // The lookup of a file also reads a block of the directory.
+            var _ = disk.exists(segment.getPath(partitionId));
+        } catch (IOException e) {
+            if (featureVersion < FeatureVersion.V5 || !MediaErrors.isMediaError(e)) {
+                throw e;
+            }
+            return createSegment(SegmentDetails.LOGS_DIRECTORY, fileId, baseOffset, firstAppendTimeMs);
+        }
+        return segment;
+    }
+
+    private Segment createSegment(int location, long fileId, long baseOffset, long firstAppendTimeMs) {
         int pageBytes = Math.ceilDiv(settings.chunkBytes(), INDEX_PAGE_DIVISOR);
         return Segment.createEmpty(
                 fileId,
                 baseOffset,
                 featureVersion == FeatureVersion.V1
                         ? null
-                        : SegmentDetails.createEmpty(SegmentDetails.DATA_DIRECTORY, firstAppendTimeMs, pageBytes));
+                        : SegmentDetails.createEmpty(location, firstAppendTimeMs, pageBytes));
     }
 
     public boolean canExtendLastSegment(StoredLog log, long logStartOffset) {

@@ -13,7 +13,6 @@ import io.epochlog.storage.common.DamagedDataException;
 import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.common.RetentionMark;
 import io.epochlog.storage.executor.StoreContext;
-import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.file.FlushBuffers;
 import io.epochlog.storage.file.QuarantineSpace;
 import io.epochlog.storage.log.LogReplacement;
@@ -105,7 +104,12 @@ final class SegmentOutput {
             });
             segment.listPaths(partitionId).forEach(context.activeFiles()::closeFile);
         }
-        FileIo.syncDirectory(context.disk(), DataDirectory.getPartitionDirectory(partitionId));
+        for (String directory : segments.stream()
+                .map(segment -> segment.getDirectory(partitionId))
+                .distinct()
+                .toList()) {
+            FileIo.syncDirectory(context.disk(), directory);
+        }
         return new LogReplacement.Rewrite(
                 segments.stream().map(Segment::sealFile).toList(), sourceBytes, computeMaxEndBytes(reader, log));
     }
@@ -154,9 +158,12 @@ final class SegmentOutput {
         ChunkWriteBatch writeBatch = new ChunkWriteBatch(context, buffers.chunks());
         for (int index = 0; index < batches.getCount(); ) {
             if (segments.isEmpty() || segments.getLast().isFull(policy.getFullSizeBytes())) {
-                context.disk().createDirectories(DataDirectory.getPartitionDirectory(partitionId));
                 segments.add(policy.createSegment(
-                        fileIds.getAsLong(), batches.getBaseOffset(index), batches.getAppendTimeMs(index)));
+                        context.disk(),
+                        partitionId,
+                        fileIds.getAsLong(),
+                        batches.getBaseOffset(index),
+                        batches.getAppendTimeMs(index)));
             }
             SegmentAppender appender =
                     new SegmentAppender(context, buffers, writeBatch, partitionId, segments.getLast(), source);

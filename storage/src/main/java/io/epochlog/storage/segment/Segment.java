@@ -81,6 +81,14 @@ public record Segment(
         return details != null && details.location() == SegmentDetails.MISSING;
     }
 
+    public boolean isInLogsDirectory() {
+        return details == null || details.location() == SegmentDetails.LOGS_DIRECTORY;
+    }
+
+    public String getDirectory(PartitionId partitionId) {
+        return isInLogsDirectory() ? DataDirectory.LOGS : DataDirectory.getPartitionDirectory(partitionId);
+    }
+
     public String getPath(PartitionId partitionId) {
         return getFilePath(partitionId, "segment");
     }
@@ -196,7 +204,7 @@ public record Segment(
     }
 
     private String getFilePath(PartitionId partitionId, String extension) {
-        return details == null
+        return isInLogsDirectory()
                 ? DataDirectory.getLogFilePath(partitionId, fileId, extension)
                 : DataDirectory.getPartitionFilePath(partitionId, fileId, extension);
     }

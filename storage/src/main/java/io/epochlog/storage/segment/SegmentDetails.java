@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What the manifest records about a segment in format 2, in addition to the fields of format 1.
  *
- * @param location where the files are; values above {@link #DATA_DIRECTORY} are reserved for other disks and object storage
+ * @param location where the files are; values above {@link #LOGS_DIRECTORY} are reserved for other disks and object storage
  * @param firstAppendTimeMs a lower bound of the append times
  * @param indexPageBytes the size of the index's pages, which a rebuild must reproduce
  * @param summaryEnd the end of the {@link IndexSummary}
@@ -23,6 +23,9 @@ public record SegmentDetails(
     public static final int MISSING = 0;
 
     public static final int DATA_DIRECTORY = 1;
+
+    /** From feature version 5, the location of a segment that was created while the directory of its partition had a bad inode. */
+    public static final int LOGS_DIRECTORY = 2;
 
     public static SegmentDetails createEmpty(int location, long firstAppendTimeMs, int indexPageBytes) {
         return new SegmentDetails(location, firstAppendTimeMs, indexPageBytes, IndexCursor.START, 0, 0);
