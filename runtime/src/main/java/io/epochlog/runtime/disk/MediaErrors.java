@@ -14,6 +14,11 @@ public final class MediaErrors {
 
     private MediaErrors() {}
 
+    /** Also accepts EROFS, since Linux remounts a file system read-only after such an error. */
+    public static boolean isDeviceFailure(IOException failure) {
+        return isMediaError(failure) || String.valueOf(failure.getMessage()).endsWith("Read-only file system");
+    }
+
     public static boolean isMediaError(IOException failure) {
         return MESSAGES.stream().anyMatch(String.valueOf(failure.getMessage())::endsWith);
     }

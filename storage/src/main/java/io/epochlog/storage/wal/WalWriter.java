@@ -3,6 +3,7 @@ package io.epochlog.storage.wal;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.runtime.CommitCycle;
 import io.epochlog.runtime.PacedTask;
+import io.epochlog.runtime.disk.MediaErrors;
 import io.epochlog.storage.cache.CacheView;
 import io.epochlog.storage.cache.TailCache;
 import io.epochlog.storage.common.FileIo;
@@ -11,6 +12,7 @@ import io.epochlog.storage.file.WalCursor;
 import io.epochlog.storage.file.WalFile;
 import io.epochlog.storage.manifest.Checkpoint;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: at most one frame is being written, which {@link WalReader} relies on.
  */
 public final class WalWriter {
+    /** A device error then ends the process. Its successor replaces a bad file, or starts without the shard. */
+    private static final long FAILED_WRITE_TIMEOUT_MS = 10_000;
+
     /** One frame is being written, one was sealed for the running checkpoint, and one is open. */
     public static final int MAX_PENDING_FRAME_COUNT = 3;
 
@@ -241,7 +246,15 @@ public final class WalWriter {
     private WalCursor writeFrame(CacheView view, WalCursor start, Frame frame) throws IOException {
         WalCursor end = WalFrames.writeHeader(view, start, frame.payloadBytes, frame.incarnation, salt);
         getProgress().beginAttempt();
-        files.writeDurably(view, start.address(), end.address());
+        try {
+            files.writeDurably(view, start.address(), end.address());
+        } catch (IOException e) {
+            long stallMs = getProgress().getStallMs();
+            if (stallMs >= FAILED_WRITE_TIMEOUT_MS && MediaErrors.isDeviceFailure(e)) {
+                throw new UncheckedIOException("cannot write the WAL, stallMs=" + stallMs, e);
+            }
+            throw e;
+        }
         proof.recordSync(end);
         getProgress().endFrame();
         return end;
