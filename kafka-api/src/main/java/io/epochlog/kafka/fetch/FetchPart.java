@@ -85,7 +85,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
         if (resolveLeaders()) {
             checkPositions();
         } else {
-            context.refresher().refreshImage(_ -> {
+            context.refresher().refreshImageWithTimeout(_ -> {
                 resolveLeaders();
                 checkPositions();
             });

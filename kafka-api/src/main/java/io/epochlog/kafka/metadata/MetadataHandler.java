@@ -122,7 +122,7 @@ public final class MetadataHandler {
                 || requiresConfirmedIds(request)
                 || request.topics().stream()
                         .anyMatch(topic -> KafkaIds.findTopic(image, topic.name(), topic.topicId()) == null)) {
-            context.refresher().refreshImage(imageCurrent -> {
+            context.refresher().refreshImageWithTimeout(imageCurrent -> {
                 if (imageCurrent) {
                     new AutomaticTopicCreator(context)
                             .createMissingTopics(exchange, request, () -> responder.accept(true));
