@@ -51,7 +51,7 @@ public final class BrokerNode {
         health = new ShardHealth(
                 loop,
                 store,
-                () -> shards.getShards().firstEntry().getValue().getHiddenData().listPartitions(),
+                () -> shards.getShards().firstEntry().getValue().getHiddenData().getReport(),
                 settings.controllerClient().heartbeatIntervalMs());
         controller = new ControllerClient(
                 runtime, settings.controllers(), settings.profile(), settings.controllerClient(), health);

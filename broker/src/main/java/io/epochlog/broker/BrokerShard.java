@@ -1,5 +1,6 @@
 package io.epochlog.broker;
 
+import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.groups.GroupCoordinator;
 import io.epochlog.kafka.KafkaApi;
 import io.epochlog.metadata.PartitionId;
@@ -14,7 +15,6 @@ import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.RepairPeers;
 import io.epochlog.tiering.SharedTiering;
 import io.epochlog.tiering.TieredStorage;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ final class BrokerShard {
     record Status(
             StoreStatus store,
             boolean spaceLow,
-            List<PartitionId> tieredHiddenIds,
+            HiddenDataReport hiddenData,
             long appendStallMs,
             boolean saturated,
             long fetchDelayMs,
@@ -131,7 +131,7 @@ final class BrokerShard {
         return new Status(
                 new StoreStatus(store.getDurableWalPosition(), store.isDiskFull()),
                 store.isSpaceLow(),
-                hiddenData.listPartitions(),
+                hiddenData.getReport(),
                 store.getAppendStallMs(),
                 runtime.batchingDelay().isAtMaximum() || runtime.cpuSaturation().isSaturated(),
                 runtime.batchingDelay().getFetchDelayMs(),

@@ -1,5 +1,6 @@
 package io.epochlog.broker;
 
+import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
@@ -8,17 +9,19 @@ import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/** R17: finds the tiered partitions whose purge would free space in one store. Confined to its state thread. */
+/** R17: finds the hidden data whose purge would free space in one store. Confined to its state thread. */
 final class HiddenDataReporter {
     private static final long SCAN_INTERVAL_MS = 1_000;
 
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final LogStore store;
-    private List<PartitionId> partitionIds = List.of();
+    private HiddenDataReport report = HiddenDataReport.NONE;
     private long nextScanMs;
 
     HiddenDataReporter(EventLoop loop, ControllerChannel controller, LogStore store) {
@@ -27,18 +30,43 @@ final class HiddenDataReporter {
         this.store = store;
     }
 
-    /** Returns nothing unless the store is low on space. */
-    List<PartitionId> listPartitions() {
+    HiddenDataReport getReport() {
         if (!store.isSpaceLow()) {
-            return List.of();
+            return HiddenDataReport.NONE;
         }
         if (loop.getMonotonicMs() >= nextScanMs) {
             nextScanMs = loop.getMonotonicMs() + SCAN_INTERVAL_MS;
-            partitionIds = store.listPartitions().stream()
-                    .filter(this::holdsHiddenRecords)
-                    .toList();
+            report = new HiddenDataReport(
+                    store.listPartitions().stream()
+                            .filter(this::holdsHiddenRecords)
+                            .toList(),
+                    findSufficientDeletionIndex());
         }
-        return partitionIds;
+        return report;
+    }
+
+    /** Never passes a deletion that the image lacks, since the size of that topic is not counted. */
+    private long findSufficientDeletionIndex() {
+        MetadataImage image = controller.getImage();
+        SortedMap<Long, Long> bytesByDeletionIndex = new TreeMap<>();
+        for (PartitionId partitionId : store.listPartitions()) {
+            Topic topic = image.findTopic(partitionId.topicId());
+            // The log of a purged topic frees its space without a further purge.
+            if (topic == null ? image.isTopicDeleted(partitionId.topicId()) : topic.isHidden()) {
+                bytesByDeletionIndex.merge(
+                        topic == null ? 0 : topic.getUndeleteState().deletionIndex(),
+                        Objects.requireNonNull(store.findLog(partitionId)).getSizeBytes(),
+                        Long::sum);
+            }
+        }
+        long shortageBytes = store.getSpaceShortageBytes();
+        for (Map.Entry<Long, Long> entry : bytesByDeletionIndex.entrySet()) {
+            shortageBytes -= entry.getValue();
+            if (shortageBytes <= 0) {
+                return entry.getKey();
+            }
+        }
+        return image.getIndex() + 1;
     }
 
     private boolean holdsHiddenRecords(PartitionId partitionId) {

@@ -1,7 +1,7 @@
 package io.epochlog.broker;
 
 import io.epochlog.controller.client.BrokerDiskStatus;
-import io.epochlog.metadata.PartitionId;
+import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.ActiveClock;
@@ -20,17 +20,13 @@ final class ShardHealth implements BrokerDiskStatus {
     private record Observation(BrokerShard.Status status, long activeMs) {}
 
     private final LogStore firstStore;
-    private final Supplier<List<PartitionId>> firstTieredHiddenIds;
+    private final Supplier<HiddenDataReport> firstHiddenData;
     private final ActiveClock clock;
     private final Map<Integer, Observation> observations = new TreeMap<>();
 
     /** {@code tickIntervalMs} is at least the interval at which the shards renew their status. */
-    ShardHealth(
-            EventLoop loop,
-            LogStore firstStore,
-            Supplier<List<PartitionId>> firstTieredHiddenIds,
-            long tickIntervalMs) {
-        this.firstTieredHiddenIds = firstTieredHiddenIds;
+    ShardHealth(EventLoop loop, LogStore firstStore, Supplier<HiddenDataReport> firstHiddenData, long tickIntervalMs) {
+        this.firstHiddenData = firstHiddenData;
         this.firstStore = firstStore;
         clock = new ActiveClock(loop, tickIntervalMs);
     }
@@ -93,12 +89,10 @@ final class ShardHealth implements BrokerDiskStatus {
     }
 
     @Override
-    public List<PartitionId> listTieredHiddenPartitions() {
-        return Stream.concat(
-                        firstTieredHiddenIds.get().stream(),
-                        observations.values().stream()
-                                .flatMap(observation -> observation.status().tieredHiddenIds().stream()))
-                .toList();
+    public HiddenDataReport getHiddenDataReport() {
+        return observations.values().stream()
+                .map(observation -> observation.status().hiddenData())
+                .reduce(firstHiddenData.get(), HiddenDataReport::mergeWith);
     }
 
     boolean isAnyDiskFull() {

@@ -215,7 +215,7 @@ final class BrokerSession {
         receivedIndex = heartbeat.imageIndex();
         controller.getDetector().recordHeartbeat(broker, heartbeat.getStoresByShard(), heartbeat.walStallMs());
         controller.getDetector().recordSendTime(broker, heartbeat.sentMs());
-        controller.getHiddenData().recordSpace(sender, heartbeat.lowSpaceShardIndexes(), heartbeat.tieredHiddenIds());
+        controller.getHiddenData().recordSpace(sender, heartbeat.lowSpaceShardIndexes(), heartbeat.hiddenData());
         if (firstHeartbeat) {
             controller.getUpgrade().recordProtocolVersion(sender, connection.getProtocolVersion());
             if (connection.getProtocolVersion() < FeatureVersion.V4) {

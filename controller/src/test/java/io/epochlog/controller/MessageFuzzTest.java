@@ -6,6 +6,7 @@ import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.placement.ReplicaPlacerTest;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.controller.protocol.RecordList;
 import io.epochlog.controller.state.ControllerState;
 import io.epochlog.controller.state.LogEntry;
@@ -82,7 +83,7 @@ class MessageFuzzTest {
                         false,
                         Map.of(1, new StoreStatus(broker.walPosition, false)),
                         List.of(1),
-                        List.of()),
+                        HiddenDataReport.NONE),
                 FeatureVersion.LATEST);
         broker.node.kill();
         PeerNetwork network = broker.node.start().network();

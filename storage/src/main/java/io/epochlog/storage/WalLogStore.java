@@ -389,6 +389,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
+    public long getSpaceShortageBytes() {
+        return diskSpace.getShortageBytes();
+    }
+
+    @Override
     public boolean isDiskFull() {
         return diskSpace.isDiskFull();
     }

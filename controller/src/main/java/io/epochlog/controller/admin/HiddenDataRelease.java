@@ -3,6 +3,7 @@ package io.epochlog.controller.admin;
 import io.epochlog.controller.common.ControllerMetrics;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.PartitionTransitions;
+import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.controller.state.ControllerRecord;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.HiddenRange;
@@ -49,7 +50,7 @@ public final class HiddenDataRelease {
     private final LongSupplier retentionTimeMs;
     private final int batchRecordLimit;
 
-    /** For each broker that is low on space, how many topics its next round releases. The sizes are unknown, so it doubles. */
+    /** For each broker that is low on space, how many topics its next round releases, besides those known to be too small. It doubles. */
     private final Map<Integer, Shortage> shortagesByBrokerId = new TreeMap<>();
 
     private long nextRoundMs;
@@ -58,7 +59,20 @@ public final class HiddenDataRelease {
             BrokerIncarnation broker,
             List<Integer> shardIndexes,
             @Nullable Set<PartitionId> tieredHiddenIds,
+            long sufficientDeletionIndex,
             int releaseCount) {
+        /** Returns the leading {@code candidates} that the next round releases. */
+        List<Candidate> selectCandidates(List<Candidate> candidates) {
+            int endIndex = 0;
+            for (int remaining = releaseCount; remaining > 0 && endIndex < candidates.size(); endIndex++) {
+                Topic topic = candidates.get(endIndex).topic();
+                if (!topic.isHidden() || topic.getUndeleteState().deletionIndex() >= sufficientDeletionIndex) {
+                    remaining--;
+                }
+            }
+            return candidates.subList(0, endIndex);
+        }
+
         /** The hidden records of a tiered partition can be in the bucket alone. */
         boolean affectsPartition(Topic topic, int index) {
             return shardIndexes.contains(topic.partitions().get(index).getShardIndex(broker.brokerId()))
@@ -85,7 +99,7 @@ public final class HiddenDataRelease {
     }
 
     public void recordSpace(
-            BrokerIncarnation broker, List<Integer> lowSpaceShardIndexes, @Nullable List<PartitionId> tieredHiddenIds) {
+            BrokerIncarnation broker, List<Integer> lowSpaceShardIndexes, @Nullable HiddenDataReport report) {
         if (lowSpaceShardIndexes.isEmpty()) {
             shortagesByBrokerId.remove(broker.brokerId());
         } else {
@@ -94,7 +108,8 @@ public final class HiddenDataRelease {
                     (_, previous) -> new Shortage(
                             broker,
                             lowSpaceShardIndexes,
-                            tieredHiddenIds == null ? null : Set.copyOf(tieredHiddenIds),
+                            report == null ? null : Set.copyOf(report.tieredIds()),
+                            report == null ? 0 : report.sufficientDeletionIndex(),
                             previous == null ? 1 : previous.releaseCount()));
         }
     }
@@ -124,12 +139,12 @@ public final class HiddenDataRelease {
         Map<Integer, List<Candidate>> candidatesByBrokerId = new TreeMap<>();
         shortagesByBrokerId.replaceAll((brokerId, shortage) -> {
             List<Candidate> candidates = listCandidates(batch, shortage);
-            candidatesByBrokerId.put(
-                    brokerId, candidates.stream().limit(shortage.releaseCount()).toList());
+            candidatesByBrokerId.put(brokerId, shortage.selectCandidates(candidates));
             return new Shortage(
                     shortage.broker(),
                     shortage.shardIndexes(),
                     shortage.tieredHiddenIds(),
+                    shortage.sufficientDeletionIndex(),
                     candidates.isEmpty() ? 1 : Math.min(2 * shortage.releaseCount(), MAX_RELEASE_COUNT));
         });
         MetadataImage selectedImage = batch.getImage();
@@ -198,7 +213,9 @@ public final class HiddenDataRelease {
                         .min()
                         .orElseThrow(),
                 partitionIds)));
-        candidates.sort(Comparator.comparingLong(Candidate::deletionTimeMs));
+        candidates.sort(Comparator.comparingLong(Candidate::deletionTimeMs)
+                .thenComparingLong(
+                        candidate -> candidate.topic().getUndeleteState().deletionIndex()));
         return candidates;
     }
 

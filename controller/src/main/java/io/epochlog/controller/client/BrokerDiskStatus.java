@@ -1,6 +1,6 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.metadata.PartitionId;
+import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import java.util.List;
@@ -37,8 +37,8 @@ public interface BrokerDiskStatus {
         return List.of();
     }
 
-    /** R17: returns the tiered partitions of which those shards hold hidden records. */
-    default List<PartitionId> listTieredHiddenPartitions() {
-        return List.of();
+    /** R17: describes the hidden data of those shards. */
+    default HiddenDataReport getHiddenDataReport() {
+        return new HiddenDataReport(List.of(), 0);
     }
 }

@@ -432,7 +432,7 @@ public final class ControllerClient implements ControllerChannel {
                     diskStatus.isDiskFull(),
                     diskStatus.getFurtherStores(),
                     diskStatus.listLowSpaceShardIndexes(),
-                    diskStatus.listTieredHiddenPartitions()));
+                    diskStatus.getHiddenDataReport()));
             reportLoad();
         } else if (attempt != null) {
             links.sendToActive(new BrokerMessage.Register(

@@ -2,7 +2,6 @@ package io.epochlog.controller.protocol;
 
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.BrokerProfile;
-import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.metadata.control.FollowerReport;
@@ -86,7 +85,7 @@ public sealed interface BrokerMessage {
      *
      * @param walStallMs the longest stall of any store or loop
      * @param furtherStores the online shards above 0, by shard index; {@code walPosition} and {@code diskFull} describe shard 0
-     * @param tieredHiddenIds the tiered partitions of which the shards with low space hold hidden records; null if that is unknown
+     * @param hiddenData null if that is unknown
      */
     @WireTag(3)
     record Heartbeat(
@@ -99,7 +98,7 @@ public sealed interface BrokerMessage {
             boolean diskFull,
             @Since(4) Map<Integer, StoreStatus> furtherStores,
             @Since(4) List<Integer> lowSpaceShardIndexes,
-            @Since(5) @Nullable List<PartitionId> tieredHiddenIds)
+            @Since(5) @Nullable HiddenDataReport hiddenData)
             implements BrokerMessage {
         public SortedMap<Integer, StoreStatus> getStoresByShard() {
             SortedMap<Integer, StoreStatus> stores = new TreeMap<>(furtherStores);

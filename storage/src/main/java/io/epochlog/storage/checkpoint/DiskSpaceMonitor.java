@@ -65,11 +65,15 @@ public final class DiskSpaceMonitor {
 
     /** Returns whether less than twice the reserve is free. An idle store must then notice that space was freed, so this starts checks. */
     public boolean isSpaceLow() {
-        boolean low = usableBytes / 2 < reserveBytes || freeInodeCount / 2 < computeInodeReserve(state.getLogCount());
+        boolean low = getShortageBytes() > 0 || freeInodeCount / 2 < computeInodeReserve(state.getLogCount());
         if (low && getCheckDelayMs() > 0) {
             requestCheck();
         }
         return low;
+    }
+
+    public long getShortageBytes() {
+        return Math.max(0, 2 * reserveBytes - usableBytes);
     }
 
     public boolean isReserveExhausted() {
