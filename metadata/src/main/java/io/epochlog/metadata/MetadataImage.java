@@ -497,4 +497,22 @@ public final class MetadataImage {
                         config.hadCompaction())
                 : config;
     }
+
+    /**
+     * R12: returns the targets that must be in sync before the other replicas leave the ISR. That excludes an original replica whose
+     * broker is down, if each replica that leaves has a replacement, and enough targets remain for writes.
+     */
+    public List<Integer> listRequiredTargets(PartitionState partition, int minInSyncCount) {
+        List<Integer> targets = partition.targetReplicas();
+        if (targets.size() < partition.originalReplicaCount()
+                || targets.stream().anyMatch(id -> partition.getShardIndex(id) != partition.getTargetShardIndex(id))) {
+            return targets;
+        }
+        List<Integer> laggingIds = partition.listLaggingOriginalTargets();
+        List<Integer> required = targets.stream()
+                .filter(id -> !laggingIds.contains(id)
+                        || Objects.requireNonNull(findBroker(id)).live())
+                .toList();
+        return required.size() >= minInSyncCount ? required : targets;
+    }
 }

@@ -139,6 +139,13 @@ public record PartitionState(
                 .toList();
     }
 
+    /** R12: returns the replicas outside the ISR that predate the reassignment in progress, and are to stay. */
+    public List<Integer> listLaggingOriginalTargets() {
+        return replicas.subList(0, originalReplicaCount).stream()
+                .filter(brokerId -> targetReplicas.contains(brokerId) && findIsrMember(brokerId) == null)
+                .toList();
+    }
+
     public OffsetGaps getGaps() {
         return offsetGaps.isEmpty() ? OffsetGaps.NONE : new OffsetGaps(offsetGaps);
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long remainingBytes, List<Move> partitions) {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** {@code changingShard} lists the brokers whose replica has yet to move to another shard. {@code unreachable} lists those and the added brokers that did not answer, and the ISR if none of it did; the move is waiting for them. */
+    /** {@code changingShard} lists the brokers whose replica has yet to move to another shard. {@code unreachable} lists those, the added brokers and the targets outside the ISR that did not answer, and the ISR if none of it did; the move can be waiting for them. */
     public record Move(
             String topic,
             int partition,
@@ -156,7 +156,10 @@ public record ReassignmentStatus(@Nullable Long throttleBytesPerSecond, long rem
             List<Integer> memberIds =
                     state.isr().stream().map(BrokerIncarnation::brokerId).toList();
             List<Integer> unreachableIds = Stream.concat(
-                            Stream.concat(addedIds.stream(), changingIds.stream())
+                            state.targetReplicas().stream()
+                                    .filter(brokerId -> addedIds.contains(brokerId)
+                                            || changingIds.contains(brokerId)
+                                            || !memberIds.contains(brokerId))
                                     .filter(brokerId -> cluster.getFailure(brokerId) != null),
                             memberIds.stream().anyMatch(replicas::containsKey) ? Stream.empty() : memberIds.stream())
                     .distinct()

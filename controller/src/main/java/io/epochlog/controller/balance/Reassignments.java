@@ -254,9 +254,12 @@ public final class Reassignments {
                     partitionId, PartitionTransitions.changeAssignment(partition, targetReplicas, List.of()));
             batch.addRecord(new ControllerRecord.PutOriginalReplicas(partitionId, List.of()));
             metrics.reassignments.increment();
-        } else if (!inSyncIds.containsAll(targetReplicas)
+        } else if (!inSyncIds.containsAll(batch.getImage()
+                        .listRequiredTargets(
+                                partition, getTopic(batch, partitionId).config().getMinInSyncReplicas()))
                 || targetReplicas.contains(partition.leader().brokerId())) {
-            return true;
+            // No review follows the failure of a broker outside the ISR.
+            return partition.listLaggingOriginalTargets().isEmpty();
         } else if (!tryMoveLeadership(batch, partitionId, targetReplicas.getFirst())) {
             return false;
         }

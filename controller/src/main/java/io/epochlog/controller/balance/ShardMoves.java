@@ -62,7 +62,8 @@ final class ShardMoves {
         return partition.targetReplicas().stream()
                 .filter(brokerId -> isPending(partition, brokerId)
                         && batch.getBroker(brokerId).live()
-                        && keepsEnoughCopies(topic, partition, inSyncIds, brokerId))
+                        && (isOfflineNonMember(batch, partition, brokerId)
+                                || keepsEnoughCopies(topic, partition, inSyncIds, brokerId)))
                 .filter(brokerId -> !inSyncIds.contains(brokerId)
                         || !isDiskFull.testShard(brokerId, partition.getTargetShardIndex(brokerId)))
                 .min(Comparator.<Integer, Boolean>comparing(inSyncIds::contains)
@@ -89,6 +90,12 @@ final class ShardMoves {
         return broker.live()
                 && broker.profile().shardCount() > 1
                 && !isDiskFull.testShard(brokerId, partition.getShardIndex(brokerId));
+    }
+
+    /** Such a replica cannot catch up where it is. Its move leaves the ISR unchanged, and its old log stays on the offline disk. */
+    private static boolean isOfflineNonMember(WriteBatch batch, PartitionState partition, int brokerId) {
+        return partition.findIsrMember(brokerId) == null
+                && !batch.getBroker(brokerId).profile().isShardOnline(partition.getShardIndex(brokerId));
     }
 
     /** Two other replicas are in sync. An in-sync replica also waits for all other targets, and its absence must not stop writes. */

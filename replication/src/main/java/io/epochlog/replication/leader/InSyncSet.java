@@ -39,6 +39,10 @@ final class InSyncSet {
 
     private boolean handOverExpected;
     private boolean removalDeferred;
+
+    /** The failure of that replica's broker ends the wait, and reaches no leader without a session with it. */
+    private boolean moveAwaitsOriginal;
+
     private boolean leaderOverloaded;
     private int minInSyncCount = MIN_RECORDED_COUNT;
 
@@ -179,7 +183,7 @@ final class InSyncSet {
                 return false;
             }
         }
-        return proposalVersion == NO_PROPOSAL && !removalDeferred;
+        return proposalVersion == NO_PROPOSAL && !removalDeferred && !moveAwaitsOriginal;
     }
 
     /** Returns whether the ISR is settled except for appends of the last tick, for which no timeout is near. */
@@ -193,7 +197,7 @@ final class InSyncSet {
                 return false;
             }
         }
-        return proposalVersion == NO_PROPOSAL && !removalDeferred;
+        return proposalVersion == NO_PROPOSAL && !removalDeferred && !moveAwaitsOriginal;
     }
 
     FollowerProgress attachFollower(BrokerIncarnation identity, Subscription subscription) {
@@ -252,6 +256,9 @@ final class InSyncSet {
         followers.forEach(follower -> reviewHealth(follower, nowMs, syncTimeout.getTimeoutMs()));
         boolean unavailable = countHealthyMembers() < minInSyncCount;
         boolean reassigned = isReassignmentCaughtUp();
+        moveAwaitsOriginal = !reassigned
+                && !state.targetReplicas().isEmpty()
+                && !state.listLaggingOriginalTargets().isEmpty();
         removalDeferred = false;
         List<BrokerIncarnation> members = new ArrayList<>(List.of(context.identity()));
         for (FollowerProgress follower : followers) {
@@ -408,12 +415,12 @@ final class InSyncSet {
                         < minInSyncCount;
     }
 
-    /** R12: once every target replica is in sync, the others leave the ISR, so that they can leave the assignment. */
+    /** R12: once every required target replica is in sync, the others leave the ISR, so that they can leave the assignment. */
     private boolean isReassignmentCaughtUp() {
         if (state.targetReplicas().isEmpty()) {
             return false;
         }
-        return state.targetReplicas().stream()
+        return context.controller().getImage().listRequiredTargets(state, minInSyncCount).stream()
                 .allMatch(brokerId -> brokerId == context.identity().brokerId()
                         || followers.stream()
                                 .anyMatch(follower -> follower.isHealthyMember()

@@ -18,6 +18,7 @@ import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,12 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs in which a failed, full or stalled disk, or a move, delays service for longer than necessary. */
-final class OpenDiskStallsTest {
+/** A failed, full or stalled disk, or a move, delays service no longer than necessary. */
+final class DiskStallsTest {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void brokerWithFailedWalStopsOrServesItsIntactShards() {
         boolean stoppedOrServing = runSetUp(() -> {
             ShardedScenario sharded = new ShardedScenario(1);
@@ -53,7 +54,22 @@ final class OpenDiskStallsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void brokerWithOneShardStopsOnceWalWritesHaveFailedForTenSeconds() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 1);
+        scenario.getNode(A).expectExit(failure -> failure instanceof UncheckedIOException);
+        SimulatedDisk disk = scenario.getNode(A).getDisk();
+        disk.listFiles("wal/").forEach(disk::failWrites);
+
+        scenario.sendRecordToLeader();
+        scenario.runForMs(9_000);
+        assertThat(scenario.getNode(A).isRunning())
+                .as("isRunning before the timeout")
+                .isTrue();
+        scenario.waitUntil(() -> !scenario.getNode(A).isRunning());
+    }
+
+    @Test
     void moveRebuildsTwoReplicasOfOfflineShards() {
         PartitionState state = runSetUp(() -> {
             ShardedScenario sharded = new ShardedScenario(1);
@@ -73,19 +89,49 @@ final class OpenDiskStallsTest {
             return scenario.getImage().findPartition(partitionId);
         });
 
+        assertThat(state.isr()).hasSize(3);
         assertThat(List.of(state.getShardIndex(B), state.getShardIndex(C)))
                 .as("shard indexes of B and C")
                 .containsOnly(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveCompletesWhileOriginalReplicaIsDown(boolean leaderLeaves) {
+        ClusterScenario scenario = createClusterWithoutBrokerC();
+        List<Integer> target = List.of(leaderLeaves ? B : A, D, C);
+
+        scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, target));
+
+        scenario.waitUntil(() -> scenario.getState().replicas().equals(target));
+        assertThat(scenario.listIsr()).containsExactlyInAnyOrder(target.getFirst(), D);
+    }
+
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void moveThatLowersTheReplicaCountWaitsForOriginalReplica() {
+        ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C, D)));
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> !scenario.listIsr().contains(C));
+
+        scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, C)));
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getState().targetReplicas()).containsExactly(A, B, C);
+        assertThat(scenario.listIsr()).containsExactlyInAnyOrder(A, B, D);
+    }
+
+    private static ClusterScenario createClusterWithoutBrokerC() {
+        ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
+        scenario.commitRecords(A, 1);
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> !scenario.listIsr().contains(C));
+        return scenario;
+    }
+
+    @Test
     void canceledMoveEndsWhileOriginalReplicaIsDown() {
         PartitionState state = runSetUp(() -> {
-            ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C)));
-            scenario.commitRecords(A, 1);
-            scenario.getNode(C).kill();
-            scenario.waitUntil(() -> !scenario.listIsr().contains(C));
+            ClusterScenario scenario = createClusterWithoutBrokerC();
             assertThat(scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, D, C))))
                     .isInstanceOf(ControllerReply.Success.class);
             scenario.waitUntil(() -> scenario.listIsr().contains(D));
@@ -95,12 +141,10 @@ final class OpenDiskStallsTest {
             return scenario.getState();
         });
 
-        assertThat(state.targetReplicas()).isEmpty();
+        assertThat(state.targetReplicas()).as("targets of %s", state).isEmpty();
     }
 
-    /** A round purges twice as many topics as the previous one, whatever their sizes. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void emptyDeletedTopicsDoNotProlongFullDisk() {
         long fullDurationMs = runSetUp(() -> {
             ClusterScenario scenario = new ClusterScenario();
@@ -137,7 +181,6 @@ final class OpenDiskStallsTest {
 
     /** The request timeout of the files in {@code config/clients} is 1,200 ms. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void metadataForAbsentTopicMeetsClientTimeoutWhileControllerDisksStall() {
         long maxLatencyMs = runSetUp(() -> {
             ClusterScenario scenario = new ClusterScenario();
