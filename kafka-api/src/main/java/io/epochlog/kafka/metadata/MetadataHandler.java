@@ -45,6 +45,9 @@ public final class MetadataHandler {
     /** With three replicas. */
     private static final long BYTES_PER_PARTITION = 42;
 
+    /** A topic takes about 1 microsecond whatever its size, and the throttle allows twice that for these bytes. */
+    private static final int COST_BYTES_PER_TOPIC = 400;
+
     /** A hash set of these entries would take quadratic time for names with equal hash codes. */
     private static final Comparator<MetadataRequestTopic> TOPIC_ORDER = Comparator.comparing(
                     MetadataRequestTopic::topicId)
@@ -58,6 +61,11 @@ public final class MetadataHandler {
     private final Metrics.Counter responseCounter;
     private final Metrics.Counter byteCounter;
     private final Metrics.Counter refusalCounter;
+
+    /** The index of the image for which {@code allTopicsCostBytes} was computed. */
+    private long costImageIndex = -1;
+
+    private long allTopicsCostBytes;
 
     private record BrokerListKey(String listenerName, short version) {}
 
@@ -227,6 +235,11 @@ public final class MetadataHandler {
                 .orElse(context.runtime().nodeId());
     }
 
+    private static long estimateCostBytes(@Nullable Topic topic) {
+        return COST_BYTES_PER_TOPIC
+                + (topic == null ? 0 : BYTES_PER_PARTITION * topic.partitions().size());
+    }
+
     private static boolean hasListener(BrokerState broker, Session session) {
         return broker.profile().findKafkaEndpoint(session.getListener().name()) != null;
     }
@@ -254,18 +267,19 @@ public final class MetadataHandler {
 
         long estimateResponseBytes() {
             MetadataImage image = context.getImage();
-            long partitionCount = 0;
-            if (requestedTopics == null) {
-                for (Topic topic : image.listVisibleTopics()) {
-                    partitionCount += topic.partitions().size();
-                }
-            } else {
-                for (MetadataRequestTopic requested : requestedTopics) {
-                    Topic topic = KafkaIds.findTopic(image, requested.name(), requested.topicId());
-                    partitionCount += topic == null ? 0 : topic.partitions().size();
-                }
+            if (requestedTopics != null) {
+                return requestedTopics.stream()
+                        .mapToLong(requested ->
+                                estimateCostBytes(KafkaIds.findTopic(image, requested.name(), requested.topicId())))
+                        .sum();
             }
-            return BYTES_PER_PARTITION * partitionCount;
+            if (costImageIndex != image.getIndex()) {
+                costImageIndex = image.getIndex();
+                allTopicsCostBytes = image.listVisibleTopics().stream()
+                        .mapToLong(MetadataHandler::estimateCostBytes)
+                        .sum();
+            }
+            return allTopicsCostBytes;
         }
 
         @Override
@@ -275,12 +289,12 @@ public final class MetadataHandler {
                 return 0;
             }
 
-            sendTopics();
+            int topicCount = sendTopics();
             ResponseFrame response = exchange.getResponse();
             int sizeBytes = response == null ? 0 : response.getMaxSizeBytes();
             responseCounter.increment();
             byteCounter.add(sizeBytes);
-            return sizeBytes;
+            return sizeBytes + COST_BYTES_PER_TOPIC * topicCount;
         }
 
         /**
@@ -294,7 +308,8 @@ public final class MetadataHandler {
             exchange.completeWithoutResponse();
         }
 
-        private void sendTopics() {
+        /** Returns the number of topics. */
+        private int sendTopics() {
             MetadataImage image = context.getImage();
             MetadataResponseData response =
                     describeBrokers(image, exchange, requestedTopics != null && !requestedTopics.isEmpty());
@@ -320,6 +335,7 @@ public final class MetadataHandler {
                 consumer.recordLookup(context.getLoop().getMonotonicMs());
             }
             exchange.sendResponse(response);
+            return response.topics().size();
         }
 
         private void addAuthorizedOperations(MetadataResponseData response) {

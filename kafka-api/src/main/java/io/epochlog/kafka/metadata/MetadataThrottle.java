@@ -22,9 +22,12 @@ final class MetadataThrottle {
     /** A third of the clients' default timeout. Limits both the backlog and the wait of one request. */
     private static final long MAX_WAIT_NANOS = 10_000_000_000L;
 
+    /** Heartbeats and replication get their turn after this much work, however fast the machine is. */
+    private static final long SLICE_NANOS = 10_000_000;
+
     /** Gets exactly one call of {@link #sendResponse} or {@link #sendRefusal}. */
     interface Request {
-        /** Returns the size of the response, or 0 if the client has disconnected. */
+        /** Returns the cost of the response in bytes, which is at least its size, or 0 if the client has disconnected. */
         int sendResponse();
 
         /** Makes the client retry, preferably at another broker. */
@@ -42,6 +45,7 @@ final class MetadataThrottle {
     /** When the bytes sent so far would have ended at the limited rate. */
     private long busyUntilNanos;
 
+    private long workNanosSinceYield;
     private boolean draining;
 
     MetadataThrottle(EventLoop loop) {
@@ -72,9 +76,14 @@ final class MetadataThrottle {
             } else if (backlogNanos > BURST_NANOS) {
                 loop.scheduleNanos(backlogNanos - BURST_NANOS, this::serveRequests);
                 return;
+            } else if (workNanosSinceYield >= SLICE_NANOS) {
+                workNanosSinceYield = 0;
+                loop.executeAtLowPriority(this::serveRequests);
+                return;
             } else {
                 Request request = takeRequest(entriesByPriority.getFirst());
                 busyUntilNanos = nowNanos + backlogNanos + NANOS_PER_BYTE * request.sendResponse();
+                workNanosSinceYield += loop.getMonotonicNanos() - nowNanos;
             }
         }
         draining = false;

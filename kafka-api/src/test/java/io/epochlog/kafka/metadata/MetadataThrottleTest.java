@@ -2,9 +2,14 @@ package io.epochlog.kafka.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.runtime.EventLoop;
+import io.epochlog.runtime.Timer;
 import io.epochlog.testkit.Simulation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MetadataThrottleTest {
@@ -58,6 +63,49 @@ class MetadataThrottleTest {
         assertThat(requests.subList(0, 17 * 195))
                 .as("no request waits more than 10 s")
                 .allMatch(request -> request.isServed() || request.isRefused);
+    }
+
+    @Test
+    void yieldsAfterSlowResponsesAlthoughTheyAreSmall() {
+        SlowLoop loop = new SlowLoop();
+        MetadataThrottle slowThrottle = new MetadataThrottle(loop);
+        List<TestRequest> requests =
+                Stream.generate(() -> new TestRequest(1)).limit(100).toList();
+
+        requests.forEach(request -> slowThrottle.submitRequest(request, 1));
+        assertThat(requests).filteredOn(TestRequest::isServed).hasSize(10);
+
+        while (!loop.tasks.isEmpty()) {
+            loop.tasks.remove().run();
+        }
+        assertThat(requests).allMatch(TestRequest::isServed);
+    }
+
+    /** Each reading of the clock takes 1 ms, and so does each response. */
+    private static final class SlowLoop implements EventLoop {
+        private final Queue<Runnable> tasks = new ArrayDeque<>();
+        private long nowNanos;
+
+        @Override
+        public long getMonotonicNanos() {
+            nowNanos += 1_000_000;
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallClockMs() {
+            return 0;
+        }
+
+        @Override
+        public Timer scheduleNanos(long delayNanos, Runnable task) {
+            throw new AssertionError("the byte rate is not reached");
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
     }
 
     private List<TestRequest> submitRequests(int requestCount, int sizeBytes) {
