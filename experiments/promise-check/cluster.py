@@ -134,6 +134,7 @@ class Cluster:
         self.brokers = [Node(self, index, index) for index in range(broker_count)]
         self.controllers = [Node(self, 1000 + index, 90 + index) for index in range(controller_count)]
         self.nodes = self.brokers + self.controllers
+        self.limited_clients = ".*"
         self.bootstrap_servers = ",".join(f"127.0.0.1:{node.kafka_port}" for node in self.brokers[:6])
         self.proof_directory.mkdir(mode=0o700)
         subprocess.check_call([f"{self.jdk}/bin/javac", "-nowarn", "-proc:none", "-cp", f"{self.home}/lib/*", "-d", self.build_directory, *SOURCE_DIRECTORY.glob("clients/*.java")])
@@ -144,9 +145,9 @@ class Cluster:
             print(time.monotonic_ns() // 1000, kind, client, topic, -1, -1, "-", number, " ".join(text.split()), sep="\t", file=file)
 
     def record_note(self, text, kind="NOTE", limited_clients=""):
-        """A FAULT or PHASE limits the stalls of the clients whose names match the pattern limited_clients, by default of all."""
+        """A FAULT or PHASE limits the stalls of the clients whose names match the pattern limited_clients, by default self.limited_clients."""
         print(time.strftime("%T"), text, flush=True)
-        self.record_event(kind, client=limited_clients or ".*", number=round(os.getloadavg()[0]), text=text)
+        self.record_event(kind, client=limited_clients or self.limited_clients, number=round(os.getloadavg()[0]), text=text)
 
     def expect_true(self, condition, description):
         self.record_note(f"{'passed' if condition else 'FAILED'}: {description}")

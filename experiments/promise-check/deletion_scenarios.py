@@ -96,14 +96,16 @@ def run_undelete(cluster):
     commit_offsets(cluster, "stopped", "events", 17)
     commit_offsets(cluster, "deleted", "events", 23)
     cluster.run_command("group", "delete", "deleted", check=True)
-    faults.record_fault(cluster, "delete both topics", faults.NO_CLIENT)
+    cluster.limited_clients = faults.NO_CLIENT
+    faults.record_fault(cluster, "delete both topics")
     for topic in topics.split(","):
         cluster.run_command("topic", "delete", topic, check=True)
     faults.restore_old_disk(cluster, cluster.random.choice(cluster.brokers))
     cluster.wait_for_recovery()
-    cluster.expect_true(fetch_offset(cluster, "stopped", "events") == -1, "a hidden topic has no committed offset")
+    cluster.expect_true(fetch_offset(cluster, "stopped", "events") == 17, "a hidden topic keeps its committed offset, so that a new consumer skips nothing after an undeletion")
     for topic in topics.split(","):
         cluster.run_command("topic", "undelete", topic, check=True)
+    cluster.limited_clients = ".*"
     inject_faults(cluster, [lambda: faults.kill_node(cluster, cluster.random.choice(cluster.brokers), 2)])
     cluster.expect_true(fetch_offset(cluster, "deleted", "events") == -1, "the deleted group has no offset")
     cluster.run_command("group", "undelete", "deleted", check=True)

@@ -253,7 +253,9 @@ public final class FailureDetector {
             return null;
         }
         if (!broker.live()) {
-            return isHealthyFor(broker.identity().brokerId(), settings.revivalMs() << health.revivalDoublings)
+            return isHealthyFor(
+                            broker.identity().brokerId(),
+                            settings.revivalMs() << (isRevivalUrgent(broker) ? 0 : health.revivalDoublings))
                     ? "its heartbeats have resumed"
                     : null;
         }
@@ -272,6 +274,18 @@ public final class FailureDetector {
             return "it has been unable to append for " + health.walStallMs + " ms";
         }
         return null;
+    }
+
+    /**
+     * Partitions that the broker shares with another failed one refuse writes until either returns. Behind a congested link,
+     * failures are probably false, and each revival adds to the congestion.
+     */
+    private boolean isRevivalUrgent(BrokerState broker) {
+        return !isLinkCongested()
+                && committedState.get().getImage().getBrokers().stream()
+                        .anyMatch(other -> !other.live()
+                                && other.identity().brokerId()
+                                        != broker.identity().brokerId());
     }
 
     /** R10: a running broker answers Fetch by its last confirmation, even if a firewall refuses the controller's connections. */

@@ -123,6 +123,18 @@ class CongestedLinkTest {
         assertThat(delaysMs).containsExactly(200L, 400L, 800L, 1_600L, 3_200L, 3_200L, 200L);
     }
 
+    @Test
+    void revivalIsNotDelayedWhileAnotherBrokerIsDown() {
+        cluster.getBroker(2).node.kill();
+        for (int round = 0; round < 4; round++) {
+            cluster.getBroker(1).node.pause();
+            cluster.waitUntil(() -> !cluster.isLive(1));
+            cluster.getBroker(1).node.resume();
+
+            assertThat(cluster.waitUntil(() -> cluster.isLive(1))).isLessThan(400);
+        }
+    }
+
     /** Each round of proposals takes the link twice the interval of the resends. */
     @Test
     void repeatedProposalsDoNotDisplaceHeartbeats() {
