@@ -141,8 +141,8 @@ public final class ClientProfile {
             new Rule(matchName("").and(matchClientId("sarama").negate()), MAY_KEEP_TIMESTAMPS),
             // The changelog reader of Kafka Streams.
             new Rule(matchClientId(".*-restore-consumer"), RESTORES_LOCAL_STATE),
-            // A source connector of Kafka Connect.
-            new Rule(matchClientId("connector-producer-.*"), NEEDS_TOPIC_CREATION),
+            // A source connector of Kafka Connect. MirrorMaker creates its topics itself, with the source's settings.
+            new Rule(matchClientId("connector-producer-(?!MirrorSourceConnector).*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),
             new Rule(matchClientId("kafka-python-[12]\\..*"), MERGES_LISTINGS, ACCEPTS_CLUSTER_LISTING),
             new Rule(matchClientId("(aiokafka-|kafka-python-(1|2\\.0)\\.).*"), NEVER_PROBES_VERSIONS));

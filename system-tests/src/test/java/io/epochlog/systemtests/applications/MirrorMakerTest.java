@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.epochlog.launcher.ClusterSpec;
+import io.epochlog.launcher.Installation;
 import io.epochlog.launcher.TemporaryCluster;
 import io.epochlog.systemtests.fixture.ApacheKafka;
 import io.epochlog.systemtests.fixture.ClusterFixture;
+import io.epochlog.systemtests.fixture.CommandResult;
 import io.epochlog.systemtests.fixture.LogRecord;
 import io.epochlog.systemtests.fixture.StockClients;
 import io.epochlog.systemtests.fixture.TestProcess;
@@ -83,7 +85,10 @@ class MirrorMakerTest {
                     mirrorMaker,
                     () -> assertDoesNotThrow(() -> target.fetchCommittedOffsets("billing")),
                     expectedOffsets::equals);
+            assertThat(runMigrationCheck("usage").assertSuccess().output()).contains("3 of 3 partitions are copied");
         }
+        kafkaClients.produceRecords("usage", 1);
+        assertThat(runMigrationCheck("usage").assertExitCode(1).output()).contains("2 of 3 partitions are copied");
         List<LogRecord> laterRecords = target.produceRecords("usage", 100);
 
         try (KafkaConsumer<String, String> consumer =
@@ -122,6 +127,39 @@ class MirrorMakerTest {
                             .value())
                     .isEqualTo("-1");
         }
+    }
+
+    @Test
+    void topicWithRefusedSettingIsNotCreatedWithDefaults() throws Exception {
+        kafkaClients.createTopic("refused", 1, Map.of("retention.ms", "-1", "file.delete.delay.ms", "120000"));
+        kafkaClients.produceRecords("refused", 10);
+        try (TestProcess mirrorMaker =
+                startMirrorMaker(ApplicationChecks.readClientSettings("mirror-maker.properties"), "refused")) {
+            ApplicationChecks.waitForValue(
+                    mirrorMaker,
+                    () -> mirrorMaker.readErrorOutput().contains("refused=UNKNOWN_TOPIC_OR_PARTITION"),
+                    Boolean::booleanValue);
+
+            assertThat(fixture.runCommandInJvm("topic", "list").assertSuccess().output())
+                    .doesNotContain("refused");
+            assertThat(runMigrationCheck("refused").assertExitCode(1).output())
+                    .contains("partition=refused-0 is not copied from offset=0 on");
+        }
+    }
+
+    private CommandResult runMigrationCheck(String topic) {
+        return new TestProcess(
+                        Installation.getJavaExecutable(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-Dlogback.configurationFile=cli-logback.xml",
+                        "-cp",
+                        Installation.getClassPath(),
+                        Installation.getHomeDirectory()
+                                .resolve("examples/MigrationCheck.java")
+                                .toString(),
+                        directory.resolve("mirror-maker.properties").toString(),
+                        topic)
+                .run();
     }
 
     private TestProcess startMirrorMaker(String settings, String topic) throws IOException {
