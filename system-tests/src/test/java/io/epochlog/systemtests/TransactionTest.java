@@ -115,6 +115,26 @@ class TransactionTest {
     }
 
     @Test
+    void consumeCommandWaitsForRecordsBehindOpenTransaction() throws Exception {
+        String topic = clients.createTopic("export", 1);
+        try (KafkaProducer<String, String> producer = createProducer("export", 60_000)) {
+            beginAndSend(producer, topic, 1, "open");
+            clients.produceRecords(topic, 3);
+
+            assertThat(CLUSTER.runCommand("consume", topic, "--from-beginning", "--until-end", "--timeout", "5s")
+                            .assertExitCode(1)
+                            .errorOutput())
+                    .contains("epochlog transaction list");
+
+            producer.abortTransaction();
+            assertThat(CLUSTER.runCommand("consume", topic, "--until-time", "2100-01-01T00:00:00Z")
+                            .assertSuccess()
+                            .getLines())
+                    .hasSize(3);
+        }
+    }
+
+    @Test
     void newInstanceFencesOldOneAndAbortsItsTransaction() throws Exception {
         String topic = clients.createTopic("fencing", 3);
         try (KafkaProducer<String, String> first = createProducer("fencing", 60_000)) {

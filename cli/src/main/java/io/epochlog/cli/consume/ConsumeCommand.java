@@ -25,6 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -128,18 +129,23 @@ public final class ConsumeCommand implements Callable<Integer> {
         stopsAtEnd |= filter.endTime != null;
         List<TopicPartition> partitions;
         Uuid topicId;
+        Map<TopicPartition, Long> endOffsets;
         try (Admin admin = connection.createAdmin()) {
             topicId = TopicQueries.describeTopic(admin, topic).topicId();
             partitions = TopicQueries.selectPartitions(admin, topic, partitionIndexes);
+            // The consumer's own end offsets would omit the records behind an open transaction.
+            endOffsets = stopsAtEnd || startOffset != null
+                    ? TopicQueries.fetchOffsets(admin, partitions, OffsetSpec.latest())
+                    : Map.of();
         }
         // On SIGINT, the hook delays the exit until the consumer has committed and left its group.
         CountDownLatch closed = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> waitForClose(closed), "consumer-close"));
         try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
             EndCondition end = stopsAtEnd
-                    ? new EndCondition(consumer, partitions, getStartPolicy(), () -> commitPositions(consumer))
+                    ? new EndCondition(consumer, endOffsets, getStartPolicy(), () -> commitPositions(consumer))
                     : null;
-            selectStartPosition(consumer, partitions);
+            selectStartPosition(consumer, partitions, endOffsets);
             // Unlike System.out, this stream reports a failed write, such as to a closed pipe.
             printRecords(
                     consumer,
@@ -206,12 +212,15 @@ public final class ConsumeCommand implements Callable<Integer> {
     }
 
     private String getStartPolicy() {
-        return startsAtBeginning
+        return startsAtBeginning || filter.endTime != null
                 ? "earliest"
                 : connection.getClientProperties().getProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "latest");
     }
 
-    private void selectStartPosition(KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+    private void selectStartPosition(
+            KafkaConsumer<byte[], byte[]> consumer,
+            List<TopicPartition> partitions,
+            Map<TopicPartition, Long> endOffsets) {
         if (groupId != null) {
             consumer.subscribe(List.of(topic), new ConsumerRebalanceListener() {
                 // Without a commit, the next owner of an idle partition would start at a later end.
@@ -234,7 +243,6 @@ public final class ConsumeCommand implements Callable<Integer> {
         filter.seekToStartTime(consumer, partitions);
         if (startOffset != null) {
             Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
-            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
             for (TopicPartition partition : partitions) {
                 LogRange range = new LogRange(
                         partition,

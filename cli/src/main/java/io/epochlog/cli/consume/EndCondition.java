@@ -24,11 +24,14 @@ final class EndCondition {
 
     /** {@code startPolicy} is a value of {@code auto.offset.reset}. With {@code latest}, a partition without a committed offset is at its end. */
     EndCondition(
-            Consumer<?, ?> consumer, List<TopicPartition> partitions, String startPolicy, Runnable commitPositions) {
+            Consumer<?, ?> consumer,
+            Map<TopicPartition, Long> endOffsets,
+            String startPolicy,
+            Runnable commitPositions) {
         this.consumer = consumer;
         this.commitPositions = commitPositions;
         startsAtEnd = startPolicy.equals("latest");
-        endOffsets = consumer.endOffsets(partitions);
+        this.endOffsets = endOffsets;
         lastProgressNanos = System.nanoTime();
     }
 
@@ -61,7 +64,7 @@ final class EndCondition {
         Duration idleTime = Duration.ofNanos(System.nanoTime() - lastProgressNanos);
         if (idleTime.compareTo(timeout) >= 0) {
             String cause = pendingOffsets.isEmpty()
-                    ? "no record arrived for %d ms (see --timeout; on a slow network, raise request.timeout.ms with --command-config)"
+                    ? "no record arrived for %d ms (see --timeout; 'epochlog transaction list' shows a transaction that blocks them; on a slow network, raise request.timeout.ms with --command-config)"
                             .formatted(idleTime.toMillis())
                     : "other members of the group have stayed at the offsets %s for %d ms (see --timeout)"
                             .formatted(pendingOffsets, idleTime.toMillis());

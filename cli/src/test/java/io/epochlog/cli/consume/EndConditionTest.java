@@ -74,6 +74,6 @@ class EndConditionTest {
         consumer.seek(ASSIGNED, position);
         consumer.updateBeginningOffsets(Map.of(UNASSIGNED, unassignedStartOffset));
         consumer.updateEndOffsets(Map.of(ASSIGNED, 9L, UNASSIGNED, 9L));
-        return new EndCondition(consumer, List.of(ASSIGNED, UNASSIGNED), startPolicy, () -> commitCount++);
+        return new EndCondition(consumer, Map.of(ASSIGNED, 9L, UNASSIGNED, 9L), startPolicy, () -> commitCount++);
     }
 }
