@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -197,8 +198,9 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
         try {
             // Offset 0 would get no error if a recreated topic's first records expired before the first charge.
             Map<TopicPartition, Long> earliestOffsets = consumer.beginningOffsets(partitions);
+            Map<TopicPartition, OffsetAndMetadata> groupOffsets = consumer.committed(Set.copyOf(partitions));
             for (TopicPartition partition : partitions) {
-                positions.put(partition, loadPosition(partition, earliestOffsets.get(partition)));
+                positions.put(partition, loadPosition(partition, earliestOffsets.get(partition), groupOffsets.get(partition)));
                 consumer.seek(partition, positions.get(partition));
             }
             database.commit();
@@ -257,16 +259,22 @@ public final class BillingConsumer implements ConsumerRebalanceListener {
             throw new IllegalStateException("another member has moved partition=" + partition + " from " + expected);
         }
         database.commit();
-        // Only for lag monitoring: this program never reads the group's offsets.
+        // For lag monitoring, and to detect a missing position. This program never resumes from the group's offsets.
         consumer.commitAsync(Map.of(partition, position), null);
     }
 
-    private OffsetAndMetadata loadPosition(TopicPartition partition, long earliestOffset) throws SQLException {
-        executeUpdate(
+    private OffsetAndMetadata loadPosition(TopicPartition partition, long earliestOffset, OffsetAndMetadata groupOffset) throws SQLException {
+        int insertedCount = executeUpdate(
                 "INSERT INTO positions VALUES (?, ?, ?, -1) ON CONFLICT DO NOTHING",
                 topicId,
                 partition.partition(),
                 earliestOffset);
+        if (insertedCount == 1 && groupOffset != null && groupOffset.offset() > earliestOffset) {
+            database.rollback();
+            throw new IllegalStateException("the group has read partition=" + partition + " up to offset="
+                    + groupOffset.offset() + ", but topicId=" + topicId + " has no position; if the topic was undeleted"
+                    + " under another name, set that topic_id in its rows of positions and charges");
+        }
         try (PreparedStatement query = database.prepareStatement(
                 "SELECT next_offset, leader_epoch FROM positions WHERE topic_id = ? AND partition_index = ?")) {
             query.setString(1, topicId);

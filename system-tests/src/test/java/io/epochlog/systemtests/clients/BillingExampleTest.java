@@ -92,7 +92,7 @@ class BillingExampleTest {
     }
 
     @Test
-    void positionPassesAbortedRecordAndMarker() throws Exception {
+    void passesMarkerAndRefusesTopicThatWasUndeletedUnderAnotherId() throws Exception {
         fixture.getClients().createTopic(TOPIC, 1);
         produceCharges(100, 5);
         try (TestProcess process = createConsumer().start()) {
@@ -109,6 +109,17 @@ class BillingExampleTest {
                     .matches(hasNoLag);
             assertThat(waitForCharges(process)).hasSize(5);
         }
+        fixture.runCommand("topic", "delete", TOPIC).assertSuccess();
+        fixture.getClients().createTopic(TOPIC, 1);
+        fixture.runCommand("topic", "undelete", TOPIC, "--as", "restored").assertSuccess();
+
+        Path settingsFile = Installation.getHomeDirectory().resolve("config/clients/java.properties");
+        assertThat(createConsumer(fixture, settingsFile, "restored", getJdbcUrl(directory))
+                        .run()
+                        .assertExitCode(1)
+                        .errorOutput())
+                .contains("has no position");
+        assertThat(readCharges(false)).hasSize(5);
     }
 
     @Test
@@ -183,6 +194,10 @@ class BillingExampleTest {
     }
 
     static TestProcess createConsumer(ClusterFixture fixture, Path settingsFile, String jdbcUrl) {
+        return createConsumer(fixture, settingsFile, TOPIC, jdbcUrl);
+    }
+
+    private static TestProcess createConsumer(ClusterFixture fixture, Path settingsFile, String topic, String jdbcUrl) {
         return new TestProcess(
                 Installation.getJavaExecutable(),
                 "-XX:TieredStopAtLevel=1",
@@ -195,7 +210,7 @@ class BillingExampleTest {
                         .resolve("examples/BillingConsumer.java")
                         .toString(),
                 fixture.getBootstrapServers(),
-                TOPIC,
+                topic,
                 jdbcUrl);
     }
 
