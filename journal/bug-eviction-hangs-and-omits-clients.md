@@ -12,4 +12,4 @@ The exemption covers all of kafka-python's connections: any can become that of a
 
 Costs: idle kafka-python connections can fill a broker, and two refusals that are 5 to 15 s apart start the shedding.
 
-Open, and not attempted: a new group or transactional ID whose coordinator is the full broker is still refused, because only offsets partitions with members move.
+A new group or transactional ID whose coordinator is the full broker was [fixed later](bug-full-broker-keeps-coordinating.md).

@@ -14,6 +14,7 @@ import io.epochlog.metadata.control.LoadReport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -36,10 +37,14 @@ public final class BusyCoordinators implements CoordinatorPlacement {
     /** Outlasts a failover, a deployment of the members, and the windows without a {@link LoadReport}. */
     private static final long REPORT_EXPIRY_MS = 300_000;
 
+    /** Exceeds the longest default reconnect backoff, librdkafka's 10 s. */
+    private static final long REFUSAL_EXPIRY_MS = 15_000;
+
     private final LongSupplier clockMs;
     private final boolean returnEnabled;
     private final Map<PartitionId, Long> expiryTimesMs = new LinkedHashMap<>();
     private final Map<PartitionId, Long> largeExpiryTimesMs = new TreeMap<>();
+    private final Map<Integer, Long> refusalExpiryTimesMs = new HashMap<>();
 
     /** {@code returnEnabled} is false if the controller leaves all leaderships where elections have put them. */
     public BusyCoordinators(LongSupplier clockMs, boolean returnEnabled) {
@@ -52,13 +57,23 @@ public final class BusyCoordinators implements CoordinatorPlacement {
         return streamPartitions(image, expiryTimesMs).anyMatch(partition -> broker.equals(partition.leader()));
     }
 
-    /** Ranks a broker in the election of a busy partition by the others that it leads, large ones first. Otherwise returns 0. */
+    /**
+     * In the election of an offsets partition, a broker that refuses connections is last. For a busy one, a shedding broker precedes
+     * it, and the others are ranked by the busy partitions that they lead, large ones first. Otherwise returns 0.
+     */
     @Override
     public long rankCandidate(MetadataImage image, PartitionId partitionId, int brokerId) {
-        return isBusy(partitionId)
-                ? countLed(image, largeExpiryTimesMs, brokerId) * expiryTimesMs.size()
-                        + countLed(image, expiryTimesMs, brokerId)
-                : 0;
+        if (refusesConnections(brokerId)
+                && Objects.requireNonNull(image.findTopic(partitionId.topicId()))
+                        .isInternal()) {
+            return Long.MAX_VALUE;
+        }
+        if (!isBusy(partitionId)) {
+            return 0;
+        }
+        return (Objects.requireNonNull(image.findBroker(brokerId)).shedding() ? Long.MAX_VALUE / 2 : 0)
+                + countLed(image, largeExpiryTimesMs, brokerId) * expiryTimesMs.size()
+                + countLed(image, expiryTimesMs, brokerId);
     }
 
     /** Two partitions on one broker are separated again by the return. */
@@ -68,6 +83,7 @@ public final class BusyCoordinators implements CoordinatorPlacement {
                 && isBusy(partitionId)
                 && batch.getPartition(partitionId).replicas().getFirst() != brokerId
                 && batch.getBroker(brokerId).acceptsLeadership()
+                && !refusesConnections(brokerId)
                 && canMove(batch, partitionId)
                 && !hasOtherPartition(batch.getImage(), partitionId, brokerId);
     }
@@ -91,10 +107,19 @@ public final class BusyCoordinators implements CoordinatorPlacement {
         }
     }
 
+    void recordRefusal(int brokerId) {
+        refusalExpiryTimesMs.put(brokerId, clockMs.getAsLong() + REFUSAL_EXPIRY_MS);
+    }
+
     void expireReports() {
         long nowMs = clockMs.getAsLong();
         expiryTimesMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
         largeExpiryTimesMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
+        refusalExpiryTimesMs.values().removeIf(expiryMs -> expiryMs <= nowMs);
+    }
+
+    private boolean refusesConnections(int brokerId) {
+        return refusalExpiryTimesMs.containsKey(brokerId);
     }
 
     private boolean isBusy(PartitionId partitionId) {
@@ -140,6 +165,7 @@ public final class BusyCoordinators implements CoordinatorPlacement {
                     int brokerId = candidate.brokerId();
                     if (!candidate.equals(source)
                             && isAvailable.test(brokerId)
+                            && !refusesConnections(brokerId)
                             && !hasOtherPartition(image, partitionId, brokerId)) {
                         return Map.of(partitionId, brokerId);
                     }

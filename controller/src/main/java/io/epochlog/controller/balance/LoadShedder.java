@@ -111,6 +111,9 @@ public final class LoadShedder {
 
     public void recordReport(MetadataImage image, BrokerIncarnation broker, ClientLoadReport report) {
         clientLoads.putReport(broker, report, detector.getObservedMs());
+        if (report.connectionsRefused()) {
+            coordinators.recordRefusal(broker.brokerId());
+        }
         report.memberCounts().forEach((partitionId, memberCount) -> {
             if (image.findPartition(partitionId) != null) {
                 coordinators.recordMemberCount(partitionId, memberCount);

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers report the load that each test defines for the partitions that they lead. Times are virtual. */
 final class LoadSheddingTest {
@@ -270,6 +271,56 @@ final class LoadSheddingTest {
 
         assertThat(cluster.getLeaderId(smallId)).isIn(2, 3);
         assertThat(cluster.getLeaderId(new PartitionId(offsetsTopicId, 1))).isIn(2, 3);
+    }
+
+    /** The controller cannot tell whether these members are what has filled the broker. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void newGroupsOfLargestOffsetsPartitionReachACoordinator() {
+        startCluster(3, List.of(List.of(1, 2, 3)));
+        PartitionId groupId = addGroup(0, 300);
+        fullBrokerIds.add(1);
+        runLoad(60);
+        if (!listSheddingIds().equals(List.of(1))) {
+            throw new IllegalStateException("sheddingIds=" + listSheddingIds());
+        }
+
+        assertThat(cluster.getLeaderId(groupId)).isIn(2, 3);
+    }
+
+    /** After 2 s, broker 3 is not marked yet. In the last case it is marked, and has refused nothing for 20 s. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "10, 0", "10, 20"})
+    void busyGroupFailsOverToAnotherCoordinatorInsteadOfFullBroker(int fullSeconds, int recoveredSeconds) {
+        startCluster(3, List.of(List.of(1, 3, 2), List.of(2, 1, 3)));
+        PartitionId groupId = addGroup(0, 1_100);
+        addGroup(1, 1_100);
+        fullBrokerIds.add(3);
+        runLoad(fullSeconds);
+        fullBrokerIds.clear();
+        runLoad(recoveredSeconds);
+
+        cluster.killBrokers(1);
+        runLoad(2);
+
+        assertThat(cluster.getLeaderId(groupId)).isEqualTo(2);
+    }
+
+    @Test
+    void busyGroupReturnsFromFullBrokerThatWasTheBestCandidate() {
+        startCluster(3, List.of(List.of(1, 3, 2)));
+        cluster.sendRequest(new ControllerRequest.SetDraining(2, true));
+        PartitionId groupId = addGroup(0, 1_100);
+        fullBrokerIds.add(3);
+        runLoad(10);
+
+        cluster.killBrokers(1);
+        runLoad(5);
+        assertThat(cluster.getLeaderId(groupId)).isEqualTo(3);
+        cluster.startBrokers(1);
+        runLoad(40);
+
+        assertThat(cluster.getLeaderId(groupId)).isEqualTo(1);
     }
 
     private void startCluster(int brokerCount, List<List<Integer>> offsetsAssignments) {
