@@ -51,19 +51,19 @@ OffsetCommit allocates one more object, for the condition on its topics. That wa
 |---|---|
 | L1, the catalog of each image | Fixed. An image without a change of topics costs one comparison for each topic. A stable barrier no longer reads all offsets |
 | L2, purging records that only the bucket holds | Fixed earlier: brokers report the hidden data that they hold |
-| L3, the copy for each upload | Open, by reading. It is at most 64 MiB, and grows with no count. Each upload still stores the whole producer state |
-| L4, the log starts of the cluster | Open, by reading. One task lists a shard's leaders or merges one broker's reply, so it grows with a broker's partitions; only the growth of the map depends on the cluster |
-| L5, quadratic additions to a transaction | Reduced: an addition copies the list without sorting it. Each write still stores all partitions, which needs a new record to change |
+| L3, the copy for each upload | [Fixed](bug-upload-copies-whole-object.md) |
+| L4, the log starts of the cluster | [Fixed](bug-bounds-map-grows-with-cluster.md) |
+| L5, quadratic additions to a transaction | [Fixed](bug-large-transaction-logs-quadratically.md) |
 | L6, the log start of `quarantine restore` | Fixed earlier, in `QuarantineCatalog` |
-| L7, an open transaction stops uploads | Open; the manual now states it. An object lists its aborted transactions (S17), so it cannot precede their outcome |
+| L7, an open transaction stops uploads | Open, and confirmed by `OpenUploadLimitTest`; the manual states it. An object lists its aborted transactions (S17), so it cannot precede their outcome. Outcomes in later objects would change the bucket's format and its restore, which was not built |
 | L8, retries of markers | [Fixed](bug-lost-partition-blocks-transactional-id.md) |
 | C5, loads of an exited consumer | [Fixed](bug-exited-consumer-delays-bucket-reads.md) |
 | Hidden offsets at 266% | [Fixed](bug-hidden-offsets-exceed-memory-limit.md) for groups with several topics |
-| Deleting consumed topics | Confirmed at 9.8 s, and [fixed](bug-topic-deletions-block-coordinators.md) unless requests force the reviews |
+| Deleting consumed topics | Confirmed at 9.8 s, and [fixed](bug-topic-deletions-block-coordinators.md) and [also](bug-forced-reviews-block-group-requests.md) for requests that forced the reviews |
 | The recheck after 60 s; the review of pending offsets; markers after simultaneous timeouts | Fixed: all pass through windows |
 | OffsetFetch and DeleteGroups read all hidden offsets | Found here by reading, and fixed: they look up each distinct topic |
 | ListGroups with 980,000 groups, found by a later tester | [Fixed](bug-group-listing-fails-brokers.md), after the attempts below |
-| `cluster health` with 19,000 topics | Open. The command sends one request for each topic; no broker task is long |
+| `cluster health` with 19,000 topics | [Fixed](bug-health-slow-with-many-topics.md) |
 | The stall of 6.6 s with four shards and TLS | Not repeated |
 | Retries scan the cache | Open, by reading. One scan is bounded by the cache, and requests have a time budget |
 | Recompression enlarges a batch | [Fixed earlier](bug-compacted-batch-grows.md) |

@@ -6,4 +6,5 @@
 - **Fix:** They share their strings and keys, and each group ID and topic name is charged once. A heap histogram after a load gave about 260 bytes for each pair; the charge is about 272.
 - **Result:** The use stays at 75%.
 - **Test:** `CoordinatorLoadTest.deletionOfConsumedTopicsLeavesMemoryForTransactions`.
-- **Open:** By arithmetic, groups with one topic each need about 1.5 times their earlier memory for ten minutes, or twice as much if each has a topic of its own. A marker of a subscription without offsets is still new memory.
+- **Groups with one topic:** Their empty entries stayed for ten minutes beside the hidden offsets, which exceeded the limit. The review now removes them, as a load does, so such a group leaves the listings at once (`CoordinatorLoadTest.deletionOfOnlyTopicOfAllGroupsLeavesMemoryForTransactions`).
+- **Open:** If each group of an offsets partition has a topic of its own, the charge for the topics still exceeds the limit (`deletionOfOneTopicForEachGroupLeavesMemoryForTransactions`, expected to fail). Charging that at the commit would lower the limit on groups. A marker of a subscription without offsets is still new memory.

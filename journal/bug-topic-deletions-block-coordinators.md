@@ -15,4 +15,4 @@
 
 - **Test:** `CoordinatorLoadTest`, `PostponedReviewTest`.
 - **Cost:** A coordinator can show a deletion about 10 s late to heartbeats. A member whose session expires meanwhile, in a group without offsets in that topic, leaves no deletion marker, as if it had expired earlier.
-- **Open:** OffsetFetch, joins and commits of a changed topic run their partition's review first. If they reach all partitions at once, other requests wait for all reviews, as in the middle column.
+- **Later:** OffsetFetch, joins and commits of a changed topic still [ran the reviews at once](bug-forced-reviews-block-group-requests.md).

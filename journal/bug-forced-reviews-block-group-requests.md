@@ -1,0 +1,16 @@
+# Requests for a deleted topic made all other group requests wait for its reviews
+
+- **Found by:** an independent tester, a model: one commit took 12.9 s while the topic of 980,000 groups was deleted.
+- **Cause:** [Postponed reviews](bug-topic-deletions-block-coordinators.md) ran at once for any request that could tell the difference, which included every OffsetFetch and join. One lag exporter thereby ran those of all partitions in a row.
+- **Fix:** Such a request is held, with its group's later ones, until its partition's review, which then precedes those without held requests. OffsetFetch, joins, leaves and listings of unchanged topics go ahead.
+  The session clock stops while a request is held, since a heartbeat can wait behind it on its connection. A review waits at most 1 s for the previous one's commit.
+- **Not chosen:** Answering `COORDINATOR_LOAD_IN_PROGRESS`. KafkaJS gives up after a few retries, and no client repeats a leave.
+
+| `deletion-with-offset-fetches`, one run each on four cores | Before | After |
+|---|---|---|
+| Longest commit of an unrelated member | 12.2 s | 1.3 s |
+| Longest fetch of all offsets of 300 groups | 12.6 s | 10.4 s |
+
+- **Test:** `PostponedReviewTest`, `SessionClockTest`.
+- **Cost:** Sessions on that broker expire later by the time for which requests are held.
+- **Open:** One partition's review is still one task. A held request waits for up to all of them. A transactional commit of a changed topic still runs the review at once, because the end of its transaction must not overtake it.
