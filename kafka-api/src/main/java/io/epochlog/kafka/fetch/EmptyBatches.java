@@ -2,10 +2,37 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Shortens the runs of batches without records that compaction leaves. kafka-go parses what follows a second one as a record, and panics. */
 final class EmptyBatches {
+    /** kafka-go sends no software name, so the highest Fetch version of its {@code Reader} selects the responses. */
+    private static final short LAST_REWINDING_VERSION = 10;
+
     private EmptyBatches() {}
+
+    /**
+     * Returns {@code batches}, or a copy that ends with a truncated batch if it is a single one without records. kafka-go would continue
+     * at offset 1 after that, but keeps its position after a truncated batch. Other clients pass the first and ignore the second.
+     */
+    static ByteBuffer preventRewind(ByteBuffer batches, short fetchVersion) {
+        if (fetchVersion > LAST_REWINDING_VERSION
+                || batches.remaining() != BatchHeader.SIZE_BYTES
+                || BatchHeader.getRecordCount(batches, batches.position()) > 0) {
+            return batches;
+        }
+        long lastOffset = BatchHeader.getEndOffset(batches, batches.position()) - 1;
+        ByteBuffer truncated = MemoryRecords.withRecords(
+                        lastOffset, Compression.NONE, new SimpleRecord(0, (byte[]) null))
+                .buffer()
+                .limit(BatchHeader.SIZE_BYTES);
+        return ByteBuffer.allocate(2 * BatchHeader.SIZE_BYTES)
+                .put(batches.duplicate())
+                .put(truncated)
+                .flip();
+    }
 
     /** Returns {@code batches}, or a copy with only the last batch of each run, which moves a consumer past all of them. */
     static ByteBuffer omitRedundantBatches(ByteBuffer batches) {

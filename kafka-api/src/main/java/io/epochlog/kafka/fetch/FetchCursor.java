@@ -45,7 +45,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
     private int lastFetchedEpoch;
     private int maxBytes;
     private boolean readCommitted;
-    private boolean replacesAbortedBatches;
+    private short requestVersion;
     private @Nullable ReadableReplica replica;
 
     /** The gaps against which the position was checked. */
@@ -145,7 +145,7 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
         fetchOffset = request.getFetchOffset();
         readOffset = fetchOffset;
         readCommitted = request.isReadCommitted();
-        replacesAbortedBatches = request.getVersion() <= AbortedBatches.LAST_AFFECTED_VERSION;
+        requestVersion = request.getVersion();
         currentLeaderEpoch = request.getCurrentLeaderEpoch();
         lastFetchedEpoch = request.getLastFetchedEpoch();
         maxBytes = Math.max(1, request.getPartitionMaxBytes());
@@ -476,11 +476,12 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
         if (needsPlaceholders()) {
             heldBatches = AbortedBatches.replaceWithPlaceholders(heldBatches, abortedTransactions);
         }
+        heldBatches = EmptyBatches.preventRewind(heldBatches, requestVersion);
         recordBytes = heldBatches.remaining();
     }
 
     private boolean needsPlaceholders() {
-        return replacesAbortedBatches && !abortedTransactions.isEmpty();
+        return requestVersion <= AbortedBatches.LAST_AFFECTED_VERSION && !abortedTransactions.isEmpty();
     }
 
     void clearRecords() {

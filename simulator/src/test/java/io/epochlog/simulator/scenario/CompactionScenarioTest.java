@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.simulator.client.ConsumerActor;
 import io.epochlog.simulator.client.KeyedRecords;
 import io.epochlog.simulator.client.PositionValidation;
@@ -20,6 +21,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -81,6 +84,46 @@ final class CompactionScenarioTest {
                 .allMatch(RecordBatch::isValid)
                 .extracting(RecordBatch::baseOffset)
                 .containsExactly(0L, 3L, 4L, 5L, 6L, 7L);
+    }
+
+    /** kafka-go returns to offset 1 after a response that has only whole batches, and no record. */
+    @Test
+    void responseWithoutRecordsEndsWithTruncatedBatchForKafkaGo() {
+        // A rebuild copies one large batch at a time.
+        ReplicationSettings replication = new ReplicationSettings(8_000_000, 1_000, 1_000, 1_000, 1_000, 8, 1_000, 64);
+        NodeSettings base = NodeSettings.FIXED_LEADERS;
+        startCluster(
+                WITHOUT_DELAYS,
+                new NodeSettings(base.storage(), replication, base.kafkaApi(), base.controller(), base.raft()));
+        String largeRecord = "a=" + "1".repeat(20_000);
+        commitRecords(A, "b=1", "c=1");
+        commitRecords(A, Collections.nCopies(20, largeRecord).toArray(String[]::new));
+        awaitRecords("b=1", "c=1", largeRecord);
+        scenario.getNode(B).losePower();
+        scenario.getNode(B).getDisk().wipe();
+        scenario.getNode(C).kill();
+        scenario.cluster.startNode(B);
+        scenario.waitUntil(() -> scenario.cluster.findBroker(B) != null
+                && scenario.cluster.findBroker(B).findLog(Scenario.PARTITION_ID) != null
+                && scenario.getLog(B).getLogEndOffset() > 2);
+        scenario.partitionNode(B, List.of(A));
+        scenario.forceElection(2, B, A, C);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, C);
+        assertThat(readRecords(B)).containsExactly("b=1", "c=1");
+        FetchRequestData fetch = new FetchRequestData()
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopic(Scenario.TOPIC_NAME)
+                        .setPartitions(List.of(new FetchRequestData.FetchPartition()
+                                .setFetchOffset(2)
+                                .setPartitionMaxBytes(1 << 20)))));
+
+        var response = (FetchResponseData) scenario.connectClient(B).callApi(fetch, 10);
+
+        var records = (MemoryRecords)
+                response.responses().getFirst().partitions().getFirst().records();
+        assertThat(records.batches()).extracting(RecordBatch::countOrNull).containsExactly(0);
+        assertThat(records.sizeInBytes()).isEqualTo(2 * records.validBytes());
     }
 
     @Test
@@ -337,9 +380,13 @@ final class CompactionScenarioTest {
     }
 
     private void startCluster(Map<String, String> overrides) {
+        startCluster(overrides, NodeSettings.FIXED_LEADERS);
+    }
+
+    private void startCluster(Map<String, String> overrides, NodeSettings nodeSettings) {
         Map<String, String> settings = new TreeMap<>(overrides);
         settings.putIfAbsent("cleanup.policy", "compact");
-        scenario = new ClusterScenario(3, List.of(List.of(A, B, C)), NodeSettings.FIXED_LEADERS, settings);
+        scenario = new ClusterScenario(3, List.of(List.of(A, B, C)), nodeSettings, settings);
     }
 
     private void commitRecords(int leaderId, String... records) {
