@@ -13,4 +13,10 @@ In an earlier release's source, Streams takes a position at or above the end off
 
 **Test.** `ForcedElectionScenarioTest.streamsCheckpointAfterRemovedRecordsIsOutOfRange`.
 
-**Cost.** The example reads its whole changelog at each start. Global stores, and other applications with local checkpoints and no epoch, are not recognized.
+**Cost.** The example reads its whole changelog at each start.
+
+**Global stores** have their own consumer, whose ID ends in `-global-consumer`, and it now gets the error too. Streams then wipes the store and stops, and the next start rebuilds it.
+`experiments/reproductions-0.5.0/testers/operator-2/scripts/global-store-outlives-restore` shows that.
+
+**No fix exists** for other applications with local checkpoints and no epoch. Their Fetch equals that of a consumer without state, for which the error is the rejected option above.
+`checkpointOfUnknownApplicationAfterRemovedRecordsIsOutOfRange` is expected to fail.

@@ -58,12 +58,27 @@ final class ForcedElectionScenarioTest {
         scenario.awaitLog("1:[0,3) 2:[3," + (GAP_END + 2) + ")", A, B, C);
     }
 
+    /** Neither a Fetch without an epoch nor a client ID shows that the application has local state. */
     @Test
-    void streamsCheckpointAfterRemovedRecordsIsOutOfRange() {
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void checkpointOfUnknownApplicationAfterRemovedRecordsIsOutOfRange() {
+        String result = Scenario.runSetUp(() -> {
+            scenario.forceElection(2, C, A, B);
+            scenario.recoverBrokers(A, B);
+            scenario.commitRecords(C, 2);
+            return scenario.connectClient(C).fetchRecords(4, -1);
+        });
+
+        assertThat(result).isEqualTo("OFFSET_OUT_OF_RANGE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"billing-1-StateUpdater-1-restore-consumer", "billing-1-global-consumer"})
+    void streamsCheckpointAfterRemovedRecordsIsOutOfRange(String clientId) {
         scenario.forceElection(2, C, A, B);
         scenario.recoverBrokers(A, B);
         KafkaTestClient client = scenario.connectClient(C);
-        client.clientId = "billing-1-StateUpdater-1-restore-consumer";
+        client.clientId = clientId;
         assertThat(client.fetchRecords(8, -1, scenario.getState().epoch())).isEqualTo("OFFSET_OUT_OF_RANGE");
 
         scenario.commitRecords(C, 2);
