@@ -14,9 +14,3 @@
 
 **A wrong guess.** Seed 1100001092 was taken for the same bug. There the forced leader of an offsets partition was dead before its epoch started, and all logs counted as lost. That needs a second forced election,
 which the simulated operator never requested. With that case added to `OfflinePartitionOperator`, the seed passes at 791eaec7.
-
-**Still open nearby.**
-
-| Bug | Why | Test, expected to fail |
-|---|---|---|
-| A DeleteRecords that fails leaves open transactions rollback-only | The report must precede the deletion, which can then time out with an unknown result. The transaction aborts as a whole | `failedDeletionAllowsTheCommit` |

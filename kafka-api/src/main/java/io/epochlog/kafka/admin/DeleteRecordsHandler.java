@@ -40,7 +40,7 @@ public final class DeleteRecordsHandler {
 
     /** The connection's {@link ChangeForwarder}, as a partition's owner sees it. */
     private interface ChangeSender {
-        void sendChange(ControllerRequest change, Consumer<ControllerReply> callback);
+        void sendChange(ControllerRequest change, boolean checkOnly, Consumer<ControllerReply> callback);
     }
 
     public DeleteRecordsHandler(BrokerContext context) {
@@ -102,8 +102,14 @@ public final class DeleteRecordsHandler {
                 }
                 barrier.addPart();
                 ShardCall call = ShardCall.selectOwner(exchange.getSession(), topic, partition.partitionIndex());
-                ChangeSender sender = (change, callback) -> call.continueOnOrigin(() ->
-                        forwarder.sendChange(change, reply -> call.continueOnOwner(() -> callback.accept(reply))));
+                ChangeSender sender = (change, checkOnly, callback) -> call.continueOnOrigin(() -> {
+                    Consumer<ControllerReply> onReply = reply -> call.continueOnOwner(() -> callback.accept(reply));
+                    if (checkOnly) {
+                        forwarder.checkChange(change, onReply);
+                    } else {
+                        forwarder.sendChange(change, onReply);
+                    }
+                });
                 call.start(() -> new DeleteRecordsHandler(call.owner())
                         .startDeletion(
                                 topic, imageCurrent, partition, arrivalOffsets, sender, result, call.replyTo(error -> {
@@ -203,16 +209,37 @@ public final class DeleteRecordsHandler {
                 groupIds);
         context.retentionChannel().limitToReleased(Map.of(partitionId, offset), false, limits -> {
             long releasedOffset = limits.getOrDefault(partitionId, -1L);
-            if (releasedOffset == offset) {
-                context.participants().reportDeletion(leader, offset, deletable -> {
-                    if (deletable) {
-                        sendDeletion(leader, deletion, forwarder, result, callback);
-                    } else {
-                        callback.accept(Errors.REQUEST_TIMED_OUT);
-                    }
-                });
-            } else {
+            Runnable execution = () -> context.participants().reportDeletion(leader, offset, deletable -> {
+                if (deletable) {
+                    sendDeletion(leader, deletion, forwarder, result, callback);
+                } else {
+                    callback.accept(Errors.REQUEST_TIMED_OUT);
+                }
+            });
+            if (releasedOffset != offset) {
                 callback.accept(releasedOffset < 0 ? Errors.REQUEST_TIMED_OUT : Errors.POLICY_VIOLATION);
+            } else if (leader.getLog().getStableOffset() < offset) {
+                checkDeletion(leader, deletion, forwarder, execution, callback);
+            } else {
+                execution.run();
+            }
+        });
+    }
+
+    /** The report of a deletion makes the open transactions below it rollback-only, so the controller's refusals must precede it. */
+    private static void checkDeletion(
+            PartitionLeader leader,
+            ControllerRequest.DeleteRecords deletion,
+            ChangeSender forwarder,
+            Runnable onSuccess,
+            Consumer<Errors> onError) {
+        forwarder.sendChange(deletion, true, reply -> {
+            if (reply instanceof ControllerReply.Failure failure) {
+                onError.accept(ApiError.convertFailure(failure).error());
+            } else if (leader.isServing()) {
+                onSuccess.run();
+            } else {
+                onError.accept(Errors.NOT_LEADER_OR_FOLLOWER);
             }
         });
     }
@@ -223,7 +250,7 @@ public final class DeleteRecordsHandler {
             ChangeSender forwarder,
             DeleteRecordsPartitionResult result,
             Consumer<Errors> callback) {
-        forwarder.sendChange(deletion, reply -> {
+        forwarder.sendChange(deletion, false, reply -> {
             if (reply instanceof ControllerReply.Failure failure) {
                 callback.accept(ApiError.convertFailure(failure).error());
             } else {

@@ -105,6 +105,11 @@ public final class ChangeForwarder {
         unsentChanges.add(new Change(request, callback));
     }
 
+    /** Only asks whether the controller would execute {@code request} now, for a change whose preparation cannot be undone. */
+    public void checkChange(ControllerRequest request, Consumer<ControllerReply> callback) {
+        sendRequest(request, true, reply -> completeChange(new Change(request, callback), reply));
+    }
+
     private void flushChanges() {
         List<Change> changes = List.copyOf(unsentChanges);
         unsentChanges.clear();

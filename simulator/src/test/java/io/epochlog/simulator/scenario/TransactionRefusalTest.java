@@ -240,15 +240,8 @@ final class TransactionRefusalTest {
         assertThat(producer.readCommitted(1)).isEmpty();
     }
 
-    /** The coordinator must know of a deletion before the controller commits it, and cannot learn that it failed. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void failedDeletionAllowsTheCommit() {
-        assertThat(Scenario.runSetUp(TransactionRefusalTest::commitAfterFailedDeletion))
-                .isEqualTo(Errors.NONE);
-    }
-
-    private static Errors commitAfterFailedDeletion() {
+    void deletionThatTheControllersCannotCheckAllowsTheCommit() {
         TransactionScenario producer = startProducer(2);
         ClusterScenario scenario = producer.scenario;
         producer.writeValue(0, "debit");
@@ -257,11 +250,38 @@ final class TransactionRefusalTest {
         String result = scenario.connectClient(A).deleteRecords(1);
         controllerIds.forEach(scenario.cluster::startNode);
         scenario.runForMs(5_000);
-        if (scenario.getState().getVisibleStartOffset() > 0) {
-            throw new IllegalStateException("the deletion was executed, with result=" + result);
-        }
 
-        return producer.requestEnd(true);
+        assertThat(result).isEqualTo("REQUEST_TIMED_OUT");
+        assertThat(scenario.getState().getVisibleStartOffset()).isZero();
+        assertThat(producer.requestEnd(true)).isEqualTo(Errors.NONE);
+    }
+
+    /** The coordinator must know of a deletion before the controller commits it, and cannot learn that it failed. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void failedDeletionAllowsTheCommitWheneverTheControllersFail() {
+        for (long delayMs = 0; delayMs < 50; delayMs += 2) {
+            long failureDelayMs = delayMs;
+            assertThat(Scenario.runSetUp(() -> isDeletedOrCommitted(failureDelayMs)))
+                    .isTrue();
+        }
+    }
+
+    private static boolean isDeletedOrCommitted(long failureDelayMs) {
+        TransactionScenario producer = startProducer(2);
+        ClusterScenario scenario = producer.scenario;
+        producer.writeValue(0, "debit");
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
+        List<Integer> controllerIds = scenario.cluster.getControllerIds();
+        scenario.simulation.scheduleNanos(
+                failureDelayMs * 1_000_000,
+                () -> controllerIds.forEach(
+                        controllerId -> scenario.getNode(controllerId).kill()));
+        var _ = scenario.connectClient(A).deleteRecords(1);
+        scenario.runForMs(100);
+        controllerIds.forEach(scenario.cluster::startNode);
+        scenario.runForMs(5_000);
+        return scenario.getState().getVisibleStartOffset() > 0 || producer.requestEnd(true) == Errors.NONE;
     }
 
     @Test
