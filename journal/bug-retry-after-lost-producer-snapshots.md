@@ -28,4 +28,9 @@ an idle Java or librdkafka producer gets one failed batch however late it return
 timestamps, or P wrote only to other partitions and sends that batch for the first time. Refusing both stops every new KafkaJS producer.
 The IDs are unknown for a lost segment, an earlier release's snapshot, a forced leader's damaged snapshot, and ranges that were
 coalesced across more than 256 blocks of IDs. Listing them per segment needs a new manifest field.
-`firstBatchWithNewTimestampConflictsAfterEveryCopyOfItsSegmentIsLost` is the expected failure.
+
+**Third fix.** If IDs are unknown, both are refused for two minutes after the loss, which is twice KafkaJS's request timeout and longest backoff. Java, librdkafka and clients that are known to keep timestamps are exempt.
+A first version refused after every loss, which needed no format, but an existing test showed that it failed new producers although the lost IDs were known. The time is now a field of feature version 5.
+It costs new KafkaJS, aiokafka and sarama producers their batches to that partition in those minutes. The test is `firstBatchWithNewTimestampConflictsSoonAfterEveryCopyOfItsSegmentIsLost`.
+
+A later retry is still stored twice (`firstBatchWithNewTimestampConflictsLongAfterEveryCopyOfItsSegmentIsLost`, expected to fail). A refusal without an end would close the partition to those clients for good.

@@ -1,6 +1,7 @@
 package io.epochlog.storage.log;
 
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.api.BatchCopy;
 import io.epochlog.storage.cache.CachedBatches;
 import io.epochlog.storage.cache.TailCache;
@@ -13,6 +14,7 @@ import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerBatch;
 import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.RetryBehavior;
+import io.epochlog.storage.producer.TimestampEvidence;
 import io.epochlog.storage.reader.IndexedRange;
 import io.epochlog.storage.reader.SegmentReader;
 import io.epochlog.storage.reader.SegmentSalvage;
@@ -58,6 +60,7 @@ public final class ProducerBatchSearch {
     private final TailCache cache;
     private final ReadExecutor reads;
     private final @Nullable DroppedTimestamps producerLoss;
+    private final boolean lossRecent;
     private final boolean canRepairEvidence;
     private final AnswerEvidence answerEvidence;
     private final RetryBehavior retryBehavior;
@@ -87,18 +90,18 @@ public final class ProducerBatchSearch {
     /** An upper bound for the deleted batches that no entry lists, or {@link Long#MIN_VALUE} if there are none. */
     private long unlistedMaxTimestampMs = Long.MIN_VALUE;
 
-    /** {@code producerLoss} is the result of {@link StoredLog#findProducerLoss}. */
     public ProducerBatchSearch(
             LogState log,
             TailCache cache,
             ReadExecutor reads,
-            @Nullable DroppedTimestamps producerLoss,
+            EventLoop loop,
             boolean canRepairEvidence,
             RetryBehavior retryBehavior,
             GapEvidence gapEvidence,
             ByteBuffer batch,
             Consumer<BatchMatch> callback) {
-        this.producerLoss = producerLoss;
+        producerLoss = log.getStoredLog().findProducerLoss(loop);
+        lossRecent = producerLoss != null && loop.getWallClockMs() < producerLoss.firstBatchExpiryMs();
         this.canRepairEvidence = canRepairEvidence;
         answerEvidence = new AnswerEvidence(log, retryBehavior);
         this.log = log;
@@ -336,11 +339,13 @@ public final class ProducerBatchSearch {
     }
 
     private boolean mayRepeatLostBatch() {
-        // An unknown producer with a nonzero sequence has written before, and in epoch 0 its retry can have new
-        // timestamps.
+        // KafkaJS's retry of its first batch equals a new producer's batch, so those fail only soon after the loss.
+        boolean mayBeRebuiltFirstBatch =
+                lossRecent && !retryBehavior.ordered() && retryBehavior.timestampEvidence() == TimestampEvidence.NONE;
+        // An unknown producer with a nonzero sequence has written before. In epoch 0 its retry can have new timestamps.
         boolean mayHaveNewTimestamps = matcher == null
                 && BatchHeader.getProducerEpoch(batch, 0) == 0
-                && BatchHeader.getFirstSequence(batch, 0) != 0;
+                && (BatchHeader.getFirstSequence(batch, 0) != 0 || mayBeRebuiltFirstBatch);
         return producerLoss != null
                 && (mayHaveNewTimestamps
                         || Objects.requireNonNull(minTimestampMs) <= producerLoss.lostProducersMaxMs());

@@ -135,7 +135,7 @@ final class BackgroundReads {
                             log,
                             journal.getCache(),
                             this::readFiles,
-                            log.getStoredLog().findProducerLoss(context.loop()),
+                            context.loop(),
                             shared.repairs().canRepairEvidence(),
                             retryBehavior,
                             gapEvidence,

@@ -122,7 +122,7 @@ final class LogRewriter {
                             } else {
                                 context.metrics().producerStateLosses.increment();
                                 onSuccess.accept(capture.createSnapshotWithoutProducers(offset)
-                                        .markProducersLost(context.loop().getWallClockMs()));
+                                        .markProducersLost(context.loop().getWallClockMs(), false));
                             }
                         });
     }

@@ -2,6 +2,7 @@ package io.epochlog.storage.producer;
 
 import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.runtime.FeatureVersion;
+import io.epochlog.runtime.codec.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param lostProducersMaxMs covers those whose producer entries were lost, or omitted when a snapshot was rewound
  * @param lostProducersExpiryMs the wall clock time until which a batch counts as a possible retry of those; 0 without a loss
  * @param estimated whether {@code maxMs} follows from an append time, and is no timestamp of a record
+ * @param firstBatchExpiryMs like {@code lostProducersExpiryMs}, for a first batch with new timestamps; 0 if the lost producers' IDs are known
  */
-public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostProducersExpiryMs, boolean estimated) {
-    public static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE, 0, false);
+public record DroppedTimestamps(
+        long maxMs,
+        long lostProducersMaxMs,
+        long lostProducersExpiryMs,
+        boolean estimated,
+        @Since(5) long firstBatchExpiryMs) {
+    public static final DroppedTimestamps NONE = new DroppedTimestamps(Long.MIN_VALUE, Long.MIN_VALUE, 0, false, 0);
 
     /**
      * Twelve times librdkafka's delivery timeout, the longest finite default. Without an end, no new producer could ever write
@@ -22,10 +29,13 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
      */
     private static final long LOST_PRODUCERS_TIMEOUT_MS = 3_600_000;
 
+    /** Twice the request timeout and the longest backoff of KafkaJS. New producers of such clients are refused as long. */
+    private static final long FIRST_BATCH_TIMEOUT_MS = 120_000;
+
     /** Returns the bounds that follow from the default limit on the timestamps of batches appended up to {@code appendTimeMs}. */
     public static DroppedTimestamps deriveFromAppendTime(long appendTimeMs) {
         long maxMs = appendTimeMs + TopicConfig.DEFAULTS.getMaxTimestampAheadMs();
-        return new DroppedTimestamps(maxMs, maxMs, 0, true);
+        return new DroppedTimestamps(maxMs, maxMs, 0, true, 0);
     }
 
     /** From feature version 4, stamps can be far behind the wall clock, so an unknown bound cannot be derived from them later. */
@@ -54,19 +64,21 @@ public record DroppedTimestamps(long maxMs, long lostProducersMaxMs, long lostPr
                 Math.max(maxMs, timestampMs),
                 lostProducersMaxMs,
                 lostProducersExpiryMs,
-                estimated && timestampMs < maxMs);
+                estimated && timestampMs < maxMs,
+                firstBatchExpiryMs);
     }
 
     public DroppedTimestamps markEntriesOmitted() {
-        return new DroppedTimestamps(maxMs, maxMs, lostProducersExpiryMs, estimated);
+        return new DroppedTimestamps(maxMs, maxMs, lostProducersExpiryMs, estimated, firstBatchExpiryMs);
     }
 
     /** An estimate in the future would refuse every new producer, so it is at most {@code wallClockMs}. */
-    public DroppedTimestamps markProducersLost(long wallClockMs) {
+    public DroppedTimestamps markProducersLost(long wallClockMs, boolean idsKnown) {
         return new DroppedTimestamps(
                 maxMs,
                 estimated ? Math.min(maxMs, wallClockMs) : maxMs,
                 wallClockMs + LOST_PRODUCERS_TIMEOUT_MS,
-                estimated);
+                estimated,
+                idsKnown ? firstBatchExpiryMs : wallClockMs + FIRST_BATCH_TIMEOUT_MS);
     }
 }

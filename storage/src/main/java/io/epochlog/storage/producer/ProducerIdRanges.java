@@ -31,6 +31,12 @@ public record ProducerIdRanges(List<Range> ranges) {
         return index < ranges.size() && ranges.get(index).firstId() <= producerId;
     }
 
+    public long countIds() {
+        return ranges.stream()
+                .mapToLong(range -> range.lastId() - range.firstId() + 1)
+                .sum();
+    }
+
     public ProducerIdRanges closeAllGaps() {
         return ranges.isEmpty()
                 ? this

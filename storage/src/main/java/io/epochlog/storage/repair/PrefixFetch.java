@@ -203,7 +203,7 @@ final class PrefixFetch {
                             callback.accept(
                                     omitsLostEntries
                                             ? snapshot.markProducersLost(
-                                                    context.store().loop().getWallClockMs())
+                                                    context.store().loop().getWallClockMs(), salvage.areLostIdsKnown())
                                             : snapshot);
                         },
                         _ -> callback.accept(null));

@@ -43,6 +43,7 @@ public final class ProducerStateSalvage {
     private final long logStartOffset;
     private final SnapshotCapture capture;
     private final boolean omitsLostEntries;
+    private boolean lostIdsKnown = true;
 
     public ProducerStateSalvage(LogState log, boolean omitsLostEntries) {
         this.omitsLostEntries = omitsLostEntries;
@@ -77,10 +78,16 @@ public final class ProducerStateSalvage {
                         0));
     }
 
+    /** Returns whether {@link #createSnapshot} has given each lost producer a placeholder. */
+    public boolean areLostIdsKnown() {
+        return lostIdsKnown;
+    }
+
     /** The run holds the effect of the batches from {@code startOffset} on. */
     private ProducerCursor salvageEntries(Disk disk, ProducerRun run, long startOffset) {
         long[] ids =
                 omitsLostEntries && run.idRanges() != null ? run.idRanges().listIds(MAX_LISTED_ID_COUNT) : new long[0];
+        boolean listsAllIds = run.idRanges() != null && run.idRanges().countIds() == ids.length;
         return new ProducerCursor() {
             private final Deque<ProducerEntry> entries = new ArrayDeque<>();
             private int blockIndex;
@@ -92,6 +99,7 @@ public final class ProducerStateSalvage {
                 while (entries.isEmpty() && blockIndex < run.blockCount()) {
                     entries.addAll(salvageBlock(disk, run, blockIndex++));
                     followsLostBlock |= entries.isEmpty();
+                    lostIdsKnown &= listsAllIds || !entries.isEmpty();
                 }
                 ProducerEntry next = entries.peekFirst();
                 while (idIndex < ids.length && (next == null || ids[idIndex] <= next.getProducerId())) {
@@ -132,6 +140,7 @@ public final class ProducerStateSalvage {
             if (!omitsLostEntries || range.endOffset() > logStartOffset) {
                 throw e;
             }
+            lostIdsKnown = false;
             if (range.startOffset() > segment.baseOffset()) {
                 segments.add(segment.truncateTo(new RetentionMark(range.startOffset(), 0, 0)));
             }

@@ -42,10 +42,10 @@ public record LogSnapshot(
         return droppedTimestamps == null ? this : withDroppedTimestamps(droppedTimestamps.markEntriesOmitted());
     }
 
-    public LogSnapshot markProducersLost(long wallClockMs) {
+    public LogSnapshot markProducersLost(long wallClockMs, boolean idsKnown) {
         DroppedTimestamps timestamps =
                 droppedTimestamps != null ? droppedTimestamps : DroppedTimestamps.deriveFromAppendTime(wallClockMs);
-        return withDroppedTimestamps(timestamps.markProducersLost(wallClockMs));
+        return withDroppedTimestamps(timestamps.markProducersLost(wallClockMs, idsKnown));
     }
 
     private LogSnapshot withDroppedTimestamps(DroppedTimestamps timestamps) {

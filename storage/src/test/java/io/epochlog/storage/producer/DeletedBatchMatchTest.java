@@ -181,15 +181,24 @@ class DeletedBatchMatchTest {
 
     /** The manifest lists no producer IDs for a segment, so this retry equals a new producer's first batch. */
     @Test
+    void firstBatchWithNewTimestampConflictsSoonAfterEveryCopyOfItsSegmentIsLost() {
+        loseSegments();
+        ByteBuffer batch = createBatch(0, 0, TIMESTAMP_MS + 1, "a");
+        RetryBehavior ordered = new RetryBehavior(true, 0, TimestampEvidence.NONE);
+
+        assertThat(matchBatch(first, batch)).isEqualTo(CONFLICT);
+        assertThat(first.<BatchMatch>awaitResult(
+                        callback -> first.getLog().matchBatch(batch, ordered, GapEvidence.FLAGGED, callback)))
+                .isEqualTo(ABSENT);
+        first.node.shiftWallClock(120_000);
+        assertThat(matchBatch(first, createBatch(1, 0, TIMESTAMP_MS + 1, "b"))).isEqualTo(ABSENT);
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void firstBatchWithNewTimestampConflictsAfterEveryCopyOfItsSegmentIsLost() {
-        replicas.evictCaches();
-        for (StoreFixture fixture : replicas.stores) {
-            fixture.disk.listFiles(DataDirectory.LOGS).forEach(fixture.disk::deleteTree);
-            fixture.getLog().advanceLogStart(1);
-            fixture.awaitDurable();
-        }
-        restartAndAwaitProducerState();
+    void firstBatchWithNewTimestampConflictsLongAfterEveryCopyOfItsSegmentIsLost() {
+        loseSegments();
+        first.node.shiftWallClock(120_000);
         assertThat(matchBatch(first, createBatch(0, 0, TIMESTAMP_MS + 1, "a"))).isEqualTo(CONFLICT);
     }
 
@@ -384,6 +393,16 @@ class DeletedBatchMatchTest {
                 fixture.disk.delete(path);
             }
             fixture.disk.syncDirectory(DataDirectory.LOGS);
+        }
+        restartAndAwaitProducerState();
+    }
+
+    private void loseSegments() {
+        replicas.evictCaches();
+        for (StoreFixture fixture : replicas.stores) {
+            fixture.disk.listFiles(DataDirectory.LOGS).forEach(fixture.disk::deleteTree);
+            fixture.getLog().advanceLogStart(1);
+            fixture.awaitDurable();
         }
         restartAndAwaitProducerState();
     }
