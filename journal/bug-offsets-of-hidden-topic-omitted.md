@@ -22,6 +22,9 @@ and kafka-python then read nothing from their healthy topics until the purge, a 
 **Cost.** After an undeletion, such a consumer starts at that partition's earliest record, even with `auto.offset.reset=latest`. One that has only deleted topics waits until one is undeleted, recreated or purged.
 A request that names a deleted topic gets an offset where Kafka has none. No format changed.
 
+**No better answer exists** for that partition (`uncommittedPartitionOfHiddenTopicGetsNoOffsetBesideExistingTopic`, expected to fail). Clients drop records below their position, so a successor needs an offset that is at most its first one.
+The undeleted topic reaches every such offset with its next record, and any of them but the lowest then skips records. "No offset" skips a successor's records under `latest`.
+
 **Not covered.** A consumer that assigns itself the *new* name of `topic undelete --as` before that command gets no offset. No node knows that name yet.
 
 **Tests.** `HiddenTopicOffsetsTest`. `InterruptedUndeletionCheck` now asks for the offset while the topic is hidden, and seeds detect the mutation `R17_UNDELETION_FOLLOWS_ANSWER_WITHOUT_OFFSETS`.

@@ -19,8 +19,10 @@ a group with only a marker lost it when the successor was undeleted with `--as`.
 
 **Wrong guess.** The first version failed after a restart: loading starts the groups before it reviews the topics, and a group's start replaced its marker. The first review now does that.
 
-**Remainder.** If a coordinator loads between a deletion and its first review of it, a subscribed group has no commit in the topic at all, and the topic has a predecessor, the coordinator
-cannot tell whether it also missed the predecessor's deletion. It assumes so, which skips nothing and can deliver earlier records. A marker that 0.4.0 wrote also stays.
+**Second fix.** A coordinator that loaded between a deletion and its first review could not tell whether it had also missed the predecessor's deletion, and assumed so. From feature version 5, the name's entry also bounds
+the index of its earlier deletions, which the coordinator compares with the last that it has reviewed. A marker that 0.4.0 wrote is removed if the undeleted topic has no predecessor.
+
+**Remainder.** After a deletion on 0.4.0, or in that failover before the finalization, the group still gets the earliest record if the topic can have a predecessor. No node has stored which deletion the marker stands for.
 
 **Cost.** About 300 bytes for each marked group and hidden topic.
 

@@ -149,7 +149,8 @@ public final class CoordinatorFixture {
         long index = image.getIndex() + 1;
         applyRecords(List.of(
                 new MetadataRecord.SetFeatureVersion(FeatureVersion.V4),
-                new MetadataRecord.PutDeletedName(name, endOffset, index),
+                new MetadataRecord.PutDeletedName(
+                        name, endOffset, index, image.getDeletedNames().getDeletionIndex(name) + 1),
                 new MetadataRecord.PutTopic(
                         topic.id(),
                         name,

@@ -35,6 +35,12 @@ public record DeletedNames(
         return entry == null ? 0 : entry.deletionIndex();
     }
 
+    /** Returns false only if it is known that {@code topicName} has had at most one deletion above {@code index}. */
+    public boolean mayHaveSeveralDeletionsAbove(String topicName, long index) {
+        PutDeletedName entry = entriesByName.get(topicName);
+        return entry == null || entry.earlierIndexBound() == 0 || entry.earlierIndexBound() - 1 > index;
+    }
+
     DeletedNames putEntry(PutDeletedName entry) {
         return new DeletedNames(
                 entriesByName.plus(entry.topicName(), entry),

@@ -121,11 +121,19 @@ public sealed interface MetadataRecord {
 
     /**
      * The deleted topics of {@code topicName} had records only below {@code endOffset}. The last was deleted in the first entry
-     * at or after {@code deletionIndex}.
+     * at or after {@code deletionIndex}. The earlier deletions had a lower index than {@code earlierIndexBound}, which is 0 if unknown.
      */
     @WireTag(500)
     @Since(4)
-    record PutDeletedName(String topicName, long endOffset, long deletionIndex) implements MetadataRecord {}
+    record PutDeletedName(
+            String topicName,
+            long endOffset,
+            long deletionIndex,
+            @Since(5) long earlierIndexBound) implements MetadataRecord {
+        public PutDeletedName(String topicName, long endOffset, long deletionIndex) {
+            this(topicName, endOffset, deletionIndex, 0);
+        }
+    }
 
     /** Removes {@code topicNames} from the {@link DeletedNames}, and makes every new topic start at {@code endOffset} or above. */
     @WireTag(501)

@@ -89,9 +89,13 @@ public final class FirstOffsets {
                 .mapToLong(PartitionTransitions::computeOffsetBound)
                 .max()
                 .orElseThrow();
+        MetadataImage image = batch.getImage();
+        long earlierIndexBound = image.getFeatureVersion() >= FeatureVersion.V5
+                ? image.getDeletedNames().getDeletionIndex(topic.name()) + 1
+                : 0;
         Deletion deletion = new Deletion(
                 topic.id(),
-                new PutDeletedName(topic.name(), boundOffset, batch.getImage().getIndex() + 1),
+                new PutDeletedName(topic.name(), boundOffset, image.getIndex() + 1, earlierIndexBound),
                 clockMs.getAsLong() + REPORT_TIMEOUT_MS);
         for (int index = 0; index < topic.partitions().size(); index++) {
             PartitionState state = topic.partitions().get(index);
@@ -150,7 +154,10 @@ public final class FirstOffsets {
         if (deletion.unreportedIsrs.isEmpty()) {
             // The log end is a position in the deleted topic, and must differ from every position in its successor.
             batch.changeImage(new PutDeletedName(
-                    deletion.bound.topicName(), deletion.endOffset + 1, deletion.bound.deletionIndex()));
+                    deletion.bound.topicName(),
+                    deletion.endOffset + 1,
+                    deletion.bound.deletionIndex(),
+                    deletion.bound.earlierIndexBound()));
             finishDeletion(deletion);
         }
     }

@@ -82,6 +82,9 @@ public final class SuccessorOffsets {
 
     /** Must follow {@link #markDeletions}, and precede every operation of a group on the current topics. */
     void reviewMarkers(Set<String> markedGroupIds) {
+        markedNames
+                .selectElements(this::isUndeletedWithoutPredecessor, this::streamMarkers, DeletionMarker::topicName)
+                .forEach(this::removeMarker);
         Set<String> staleGroupIds = new TreeSet<>();
         for (String groupId : markedNamesByGroupId.isEmpty() ? Set.<String>of() : groups.getGroupIds()) {
             for (DeletionMarker marker : listMarkers(groupId)) {
@@ -215,6 +218,13 @@ public final class SuccessorOffsets {
         }
     }
 
+    /** R17: a marker of such a topic is from its own deletion. Release 0.4.0 recorded no consumers, whose markers an undeletion removes. */
+    private boolean isUndeletedWithoutPredecessor(String topicName) {
+        TopicCatalog topics = coordinatorPartition.getTopics();
+        Topic topic = topics.topicMetadata(topicName).isPresent() ? topics.findLastDeletedTopic(topicName) : null;
+        return topic != null && topic.getFirstOffset() == 0 && !topics.mayHaveUnrecordedDeletions();
+    }
+
     private @Nullable TopicMetadata findSuccessor(DeletionMarker marker) {
         return coordinatorPartition
                 .getTopics()
@@ -246,7 +256,7 @@ public final class SuccessorOffsets {
                 .flatMap(Function.identity())
                 .distinct()
                 .forEach(marker -> {
-                    prepareUndeletion(marker);
+                    prepareUndeletion(marker, markedIndex);
                     addMarker(marker);
                     markedGroupIds.add(marker.groupId());
                 });
@@ -254,10 +264,10 @@ public final class SuccessorOffsets {
     }
 
     /** R17: one marker stands for all deletions of a name, so the offsets that an earlier deletion implies move to the hidden topic. */
-    private void prepareUndeletion(DeletionMarker marker) {
+    private void prepareUndeletion(DeletionMarker marker, long markedIndex) {
         Topic topic = coordinatorPartition.getTopics().findLastDeletedTopic(marker.topicName());
         if (topic != null) {
-            int impliedCount = mayHaveConsumedPredecessor(marker, topic)
+            int impliedCount = mayHaveConsumedPredecessor(marker, topic, markedIndex)
                     ? topic.partitions().size()
                     : 0;
             coordinatorPartition
@@ -272,7 +282,7 @@ public final class SuccessorOffsets {
     }
 
     /** Returns true also if this coordinator may have missed both the predecessor's deletion and the creation of {@code topic}. */
-    private boolean mayHaveConsumedPredecessor(DeletionMarker marker, Topic topic) {
+    private boolean mayHaveConsumedPredecessor(DeletionMarker marker, Topic topic, long markedIndex) {
         if (hasMarker(marker.groupId(), marker.topicName())) {
             return true;
         }
@@ -282,6 +292,10 @@ public final class SuccessorOffsets {
             return !stored.getTopicId().equals(clientId);
         }
         return topic.getFirstOffset() > 0
+                && coordinatorPartition
+                        .getTopics()
+                        .getDeletedNames()
+                        .mayHaveSeveralDeletionsAbove(marker.topicName(), markedIndex)
                 && (reviewedTopics == null || reviewedTopics.findStoredTopic(topic.id()) == null);
     }
 

@@ -80,19 +80,7 @@ class HiddenTopicOffsetsTest {
 
     @Test
     void uncommittedPartitionOfHiddenTopicDoesNotBlockExistingTopic() {
-        fixture.createTopic("orders", 1);
-        client.commitOffset(5, 0);
-        fixture.hideTopic("events", FIRST_OFFSET);
-
-        OffsetFetchResponseData response = fixture.call(
-                new OffsetFetchRequestData()
-                        .setGroupId("billing")
-                        .setTopics(List.of(
-                                new OffsetFetchRequestTopic().setName("events").setPartitionIndexes(List.of(0, 1)),
-                                new OffsetFetchRequestTopic().setName("orders").setPartitionIndexes(List.of(0)))),
-                7);
-
-        assertThat(response.topics().stream().flatMap(topic -> topic.partitions().stream()))
+        assertThat(fetchBesideExistingTopic())
                 .allMatch(partition -> partition.errorCode() == 0)
                 .extracting(partition -> partition.committedOffset())
                 .containsExactly(5L, 0L, -1L);
@@ -167,9 +155,7 @@ class HiddenTopicOffsetsTest {
                 .containsExactly(FIRST_OFFSET, FIRST_OFFSET);
     }
 
-    /** The new coordinator cannot tell whether it has also missed the predecessor's deletion. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void undeletionOfSuccessorAddsNoOffsetsIfCoordinatorFailedAtItsDeletion() {
         fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
         createSuccessor();
@@ -182,6 +168,48 @@ class HiddenTopicOffsetsTest {
     }
 
     @Test
+    void subscribedGroupGetsFirstOffsetsIfCoordinatorMissedBothDeletions() {
+        joinGroup();
+        fixture.leader.endLeadership();
+        fixture.deleteTopicAndRecordName("events", FIRST_OFFSET);
+        createSuccessor();
+        fixture.undeleteTopic(fixture.hideTopic("events", SECOND_END_OFFSET), "events");
+        fixture.restartBroker();
+
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    /** Release 0.4.0 left a marker, and no entry among the hidden offsets. */
+    @Test
+    void undeletionAddsNoOffsetsAfterDeletionOnEarlierRelease() {
+        joinGroup();
+        Topic topic = fixture.getImage().findTopic("events");
+        long index = fixture.getImage().getIndex() + 1;
+        // With another index than its name's, the hidden topic gets no entry either.
+        fixture.applyRecords(List.of(
+                new MetadataRecord.PutDeletedName("events", FIRST_OFFSET, index),
+                new MetadataRecord.PutTopic(
+                        topic.id(),
+                        "events",
+                        topic.config(),
+                        0,
+                        topic.getUndeleteState().withDeletion(index - 1, 1))));
+        fixture.simulation.runForMs(1_000);
+        fixture.undeleteTopic(topic, "events");
+
+        assertThat(client.fetchOffsets(0, 1)).containsExactly(-1L, -1L);
+    }
+
+    /** Any other answer blocks the existing topic, or skips records of a successor. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void uncommittedPartitionOfHiddenTopicGetsNoOffsetBesideExistingTopic() {
+        assertThat(fetchBesideExistingTopic())
+                .extracting(partition -> partition.committedOffset())
+                .containsExactly(5L, -1L, -1L);
+    }
+
+    @Test
     void marksGroupAgainAtDeletionAfterUndeletion() {
         client.commitOffset(5, 0);
         fixture.undeleteTopic(fixture.hideTopic("events", FIRST_OFFSET), "events");
@@ -190,6 +218,22 @@ class HiddenTopicOffsetsTest {
         createSuccessor();
 
         assertThat(client.fetchOffsets(0, 1)).containsExactly(FIRST_OFFSET, FIRST_OFFSET);
+    }
+
+    private List<OffsetFetchResponseData.OffsetFetchResponsePartition> fetchBesideExistingTopic() {
+        fixture.createTopic("orders", 1);
+        client.commitOffset(5, 0);
+        fixture.hideTopic("events", FIRST_OFFSET);
+        OffsetFetchResponseData response = fixture.call(
+                new OffsetFetchRequestData()
+                        .setGroupId("billing")
+                        .setTopics(List.of(
+                                new OffsetFetchRequestTopic().setName("events").setPartitionIndexes(List.of(0, 1)),
+                                new OffsetFetchRequestTopic().setName("orders").setPartitionIndexes(List.of(0)))),
+                7);
+        return response.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .toList();
     }
 
     private void createSuccessor() {

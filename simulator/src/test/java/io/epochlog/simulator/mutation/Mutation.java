@@ -141,7 +141,10 @@ enum Mutation {
             Patch.overrideResult("groups.partition.AbsentTopicOffsets#findOffsets -> hasMarker", false)),
     R17_UNDELETION_COUNTS_AS_RECREATION(
             "without a commit",
-            Patch.overrideResult("groups.partition.SuccessorOffsets#handleUndeletion -> hasMarker", false)),
+            Patch.overrideResult("groups.partition.SuccessorOffsets#handleUndeletion -> hasMarker", false),
+            Patch.overrideResult(
+                    "groups.partition.SuccessorOffsets#isUndeletedWithoutPredecessor -> mayHaveUnrecordedDeletions",
+                    true)),
     R17_UNDELETION_IS_MISSED_BY_OFFSET_FETCH(
             "in an undeleted topic",
             Patch.overrideResult("groups.OffsetFetchApi#mayOmitOffsets -> hasHiddenOffsets", false)),
