@@ -6,4 +6,4 @@
   `RefusedRequestTest` missed it, because it sends one record at a time to one partition.
 - **Fix:** No Produce of version 7 from an unnamed client is refused for its age. KafkaJS's TxnOffsetCommit gets its error without a disconnect, and its retry is accepted.
 - **Test:** `LateRequestScenarioTest.answerSuitsTheClient`.
-- **Cost:** For such clients, which include aiokafka, a late batch can still join the transaction after an abort (`batchThatKafkaJsAbandonedBeforeAbortingJoinsNoLaterTransaction`). So can the second of two late TxnOffsetCommits of KafkaJS on one connection.
+- **Cost:** For such clients, which include aiokafka, a late batch can still join the transaction after an abort (`batchThatKafkaJsAbandonedBeforeAbortingJoinsNoLaterTransaction`). So can [some late TxnOffsetCommits](bug-second-late-offset-commit.md).

@@ -57,9 +57,13 @@ record TransactionHandler(TransactionService transactions, InitProducerIdHandler
         ClientProfile profile = exchange.getSession().getProfile();
         ApiKeys apiKey = ApiKeys.forId(request.apiKey());
         // A disconnect after each abort would also fail the Produce requests that KafkaJS has on the same connection.
+        if (apiKey == ApiKeys.TXN_OFFSET_COMMIT
+                && LateRequestAnswer.failsAfterDisconnect(apiKey, exchange.getVersion(), profile)) {
+            // It keeps that connection after a timeout, so only an equal request can be the retry.
+            return OrderKey.createKey(apiKey).addPart(request.hashCode());
+        }
         boolean retriesOnSameConnection = apiKey == ApiKeys.TXN_OFFSET_COMMIT
                 ? profile.hasBehavior(ClientBehavior.DISCONNECTS_AFTER_TIMEOUT)
-                        || LateRequestAnswer.failsAfterDisconnect(apiKey, exchange.getVersion(), profile)
                 : profile.hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT);
         return retriesOnSameConnection ? OrderKey.createKey(apiKey) : null;
     }

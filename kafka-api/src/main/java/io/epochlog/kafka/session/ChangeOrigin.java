@@ -66,10 +66,10 @@ final class ChangeOrigin {
         return true;
     }
 
-    /** The retry of a refused request was sent after the refusal, and so is every request behind it. */
-    void recordArrival(OrderKey retryKey) {
+    /** The retry of a refused request was sent after the refusal, and so is every request behind it. One that arrived before is no retry. */
+    void recordArrival(OrderKey retryKey, long arrivalNanos) {
         Long refusalNanos = refusalNanosByRetryKey == null ? null : refusalNanosByRetryKey.get(retryKey);
-        if (refusalNanos != null) {
+        if (refusalNanos != null && arrivalNanos >= refusalNanos) {
             earliestSendNanos = Math.max(earliestSendNanos, refusalNanos + 1);
             refusalNanosByRetryKey = null;
         }

@@ -156,6 +156,11 @@ public final class Exchange implements Runnable, Prefetchable {
         return TimeUnit.NANOSECONDS.toMillis(arrivalNanos);
     }
 
+    /** Like {@link #getArrivalMs}. */
+    long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
     boolean isPooled() {
         return pooled;
     }

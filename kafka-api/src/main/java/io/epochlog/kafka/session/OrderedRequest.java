@@ -35,7 +35,7 @@ public final class OrderedRequest implements RequestSource {
         this.retryKey = retryKey;
         ChangeOrigin origin = session.getChangeOrigin();
         if (retryKey != null) {
-            origin.recordArrival(retryKey);
+            origin.recordArrival(retryKey, exchange.isPooled() ? Long.MAX_VALUE : exchange.getArrivalNanos());
         }
         if (LateRequestAnswer.awaitsResponse(apiKey, exchange.getVersion(), session.getProfile())) {
             exchange.addResponseEditor(

@@ -318,21 +318,32 @@ final class LateRequestScenarioTest {
         assertThat(producer.readCommitted(0)).isEmpty();
     }
 
-    /** KafkaJS keeps its connection after a timeout, so its second late request passes for the retry of the first. */
+    /** KafkaJS keeps its connection after a timeout. The second request precedes the first one's refusal, or differs from it. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "200, 2"})
+    void offsetsThatKafkaJsAbandonedTwiceJoinNoLaterTransaction(long delayMs, long secondOffset) {
+        assertThat(areAbandonedOffsetsIgnored(delayMs, secondOffset)).isTrue();
+    }
+
+    /** The coordinator receives the same as from a KafkaJS producer that repeats the refused request. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void offsetsThatKafkaJsAbandonedTwiceJoinNoLaterTransaction() {
-        Conflict conflict = createConflict(ApiKeys.TXN_OFFSET_COMMIT);
-        KafkaTestClient abandoned = scenario.connectClient(findReceiverId(ApiKeys.TXN_OFFSET_COMMIT));
-        abandoned.clientId = "kafkajs";
-        conflict.laterChange().run();
-        Object expectedState = conflict.stateReader().get();
+    void equalOffsetsThatArriveAfterTheRefusalJoinNoLaterTransaction() {
+        assertThat(Scenario.runSetUp(() -> areAbandonedOffsetsIgnored(200, 1))).isTrue();
+    }
 
-        abandoned.sendRequest(conflict.request(), 1);
-        abandoned.sendRequest(conflict.request(), 1);
-        scenario.runForMs(500);
+    /** A proxy forwards an abandoned commit after its client's next one, over one connection of its own. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lateCommitThroughMultiplexingProxyKeepsLaterOffset() {
+        String offset = Scenario.runSetUp(() -> {
+            KafkaTestClient proxy = producer.connectCoordinator();
+            assertThat(proxy.commitGroupOffset(2)).isEqualTo("committed");
+            proxy.callApi(createCommit(1), 8);
+            return producer.fetchStableGroupOffset();
+        });
 
-        assertThat(conflict.stateReader().get()).isEqualTo(expectedState);
+        assertThat(offset).isEqualTo("offset=2");
     }
 
     /** The new coordinator receives the same as from KafkaJS, which cannot repeat a refused EndTxn. */
@@ -348,6 +359,23 @@ final class LateRequestScenarioTest {
         scenario.runForMs(500);
 
         assertThat(producer.readCommitted(0)).containsExactly("first");
+    }
+
+    private boolean areAbandonedOffsetsIgnored(long delayMs, long secondOffset) {
+        Conflict conflict = createConflict(ApiKeys.TXN_OFFSET_COMMIT);
+        KafkaTestClient abandoned = scenario.connectClient(findReceiverId(ApiKeys.TXN_OFFSET_COMMIT));
+        abandoned.clientId = "kafkajs";
+        conflict.laterChange().run();
+        Object expectedState = conflict.stateReader().get();
+
+        abandoned.sendRequest(conflict.request(), 1);
+        if (delayMs > 0) {
+            scenario.runForMs(delayMs);
+        }
+        abandoned.sendRequest(requests.createOffsetCommit(secondOffset), 1);
+        scenario.runForMs(500);
+
+        return conflict.stateReader().get().equals(expectedState);
     }
 
     private int findReceiverId(ApiKeys api) {
