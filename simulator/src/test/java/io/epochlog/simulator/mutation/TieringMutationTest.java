@@ -71,8 +71,11 @@ final class TieringMutationTest {
                                     "tiering.LogComparison#compareBatches -> releaseAndCompare", true))),
                     Map.entry(
                             "S17_REMOVED_MARKER_IS_ABORTED",
-                            List.of(Patch.overrideResult(
-                                    "replication.transaction.UploadedOutcome#findFor -> containsOffset", false))),
+                            List.of(
+                                    Patch.overrideResult(
+                                            "replication.transaction.UploadedOutcome#findFor -> containsOffset", false),
+                                    Patch.overrideResult(
+                                            "replication.transaction.UploadedOutcome#findFor -> isEmpty", true))),
                     Map.entry(
                             "S19_PART_OF_TRANSACTION_IS_INSTALLED",
                             List.of(Patch.overrideResult(
