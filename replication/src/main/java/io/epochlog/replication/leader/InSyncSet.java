@@ -270,6 +270,7 @@ final class InSyncSet {
             boolean candidate = eligible
                     && !follower.recorded
                     && holdsEpochStart(follower)
+                    && holdsCompactedPrefix(follower)
                     && (unavailable || follower.mayRejoin(nowMs));
             boolean caughtUp = candidate && follower.getDurablePosition().offset() >= log.getHighWatermark();
             follower.joining = candidate && (caughtUp || follower.isKeepingUp(nowMs));
@@ -473,6 +474,12 @@ final class InSyncSet {
 
     private boolean holdsEpochStart(FollowerProgress follower) {
         return getOffsetInEpoch(follower.getDurablePosition()) >= 0;
+    }
+
+    /** R4: a member can lead, and the others would then copy its partly replaced prefix. */
+    private static boolean holdsCompactedPrefix(FollowerProgress follower) {
+        Subscription subscription = follower.getSubscription();
+        return subscription != null && subscription.hasLeaderPrefix();
     }
 
     private long getOffsetInEpoch(LogPosition position) {

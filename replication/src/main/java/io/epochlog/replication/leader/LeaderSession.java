@@ -289,7 +289,7 @@ public final class LeaderSession {
     private void handleCompactionReport(FollowerMessage.CompactionReport report) {
         Subscription subscription = subscriptions.get(report.handle());
         if (subscription != null && report.state().isWellFormed()) {
-            subscription.setReportedCleanedOffset(report.state().cleanedOffset());
+            subscription.recordCompactionReport(report.state());
             leaderSet.getCompaction().handleReport(subscription.getLeader(), report.state());
         }
     }

@@ -44,6 +44,7 @@ final class Subscription extends PrefetchBatch.Target {
     private long promptBoundsEndMs;
 
     private long reportedCleanedOffset = -1;
+    private int reportedBaseEpoch = CompactionState.NONE.baseEpoch();
 
     /** A log start that is known to lie inside the batch at the cursor, or -1. */
     private long coveredLogStartOffset = -1;
@@ -132,8 +133,15 @@ final class Subscription extends PrefetchBatch.Target {
         return reportedCleanedOffset;
     }
 
-    void setReportedCleanedOffset(long offset) {
-        reportedCleanedOffset = offset;
+    void recordCompactionReport(CompactionState reported) {
+        reportedCleanedOffset = reported.cleanedOffset();
+        reportedBaseEpoch = reported.baseEpoch();
+    }
+
+    /** Returns false while the follower may still have to copy this log's compacted range, after a forced election. */
+    boolean hasLeaderPrefix() {
+        int baseEpoch = log.getCompaction().getState().baseEpoch();
+        return baseEpoch == CompactionState.NONE.baseEpoch() || baseEpoch == reportedBaseEpoch;
     }
 
     void sendCompactionState() {

@@ -334,6 +334,35 @@ final class CompactionScenarioTest {
         assertThat(scenario.connectClient(C).fetchRecords(0, -1)).isEqualTo("offsets=[1]");
     }
 
+    @Test
+    void followerJoinsOnlyAfterCopyingForcedLeadersPrefix() {
+        startCluster(WITHOUT_DELAYS);
+        commitRecords(
+                A,
+                IntStream.range(0, 100)
+                        .mapToObj(index -> index + "=" + "1".repeat(2_000))
+                        .toArray(String[]::new));
+        commitRecords(A, "a=1");
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_000);
+        commitRecords(A, Collections.nCopies(200, "a=" + "2".repeat(2_000)).toArray(String[]::new));
+        scenario.runForMs(4_000);
+        assertThat(readRecords(A)).doesNotContain("a=1");
+        scenario.forceElection(2, C, A, B);
+
+        scenario.startBrokers(A, B);
+        scenario.waitUntil(() -> getIncarnation(A).equals(findIsrMember(A))
+                && scenario.getImage().isLive(getIncarnation(A)));
+
+        assertThat(scenario.getLog(A).getCompaction().getState().baseEpoch())
+                .as("the member's base epoch")
+                .isEqualTo(scenario.getLog(C).getCompaction().getState().baseEpoch())
+                .isNotNegative();
+        scenario.getNode(C).kill();
+        scenario.runForMs(3_000);
+        assertThat(readRecords(A)).contains("a=1");
+    }
+
     /** The followers wait to copy the leader's prefix, and the leader must first take several segments of it from them. */
     @Test
     void forcedLeaderRepairsItsPrefixFromFollowersOfEarlierBaseEpoch() throws IOException {

@@ -185,8 +185,8 @@ final class LogRepair {
             damage.ranges.addRange(Math.max(damagedRange.startOffset(), nextOffset), damagedRange.endOffset());
         }
         int epoch = log.getHistory().findEpochAt(startOffset);
-        // A restarted leader's high watermark can be too low until the waiting follower has joined it.
-        boolean committed = startOffset < log.getHighWatermark() && damage.waiter == null;
+        // A restarted or forced leader's high watermark can be too low until the waiting follower has joined it.
+        boolean committed = startOffset < log.getHighWatermark() && damage.waiter == null && activeCopy == null;
         long epochEndOffset =
                 log.getHistory().findEpochEnd(epoch, log.getLogEndOffset()).offset();
         long endOffset = Math.min(

@@ -1,0 +1,14 @@
+# A replica led while it had copied only a part of a forced leader's compacted range
+
+**Found by** an independent tester, a model (`deleted-key-returns-after-forced-election`), with 600 MB and no fault after the election. All replicas ended with an older value of one key and with a deleted key,
+although the forced leader had the newer value and the tombstone. Those were acknowledged, and in no quarantine.
+
+**Cause.** A returning replica joined the ISR by its log end, while `PrefixCopy` was still replacing its compacted range. Leadership returned to it after 5 s. Its base epoch was below the forced one, so it took a new one, and the others copied its mixture.
+
+**Fix.** A follower joins only once it has reported the leader's base epoch (R4). Letting such a leader finish its copy instead needs a source that may have failed, and meanwhile serves wrong records.
+
+**Wrong guess.** That the copy needs no commit. It asked for committed batches, and a forced leader's high watermark stays at 0 until a follower joins, so the first version never ended. The copy now asks by epoch alone.
+
+**Cost.** After a forced election, a compacted partition refuses writes until one follower has copied that range, as after a rebuild. If the range is damaged on every replica, it waits until those records are deleted.
+
+**Tests.** `CompactionScenarioTest.followerJoinsOnlyAfterCopyingForcedLeadersPrefix`, with `PrefixCopyMutationTest`; 1,200 seeds from 75,500,000 passed.
