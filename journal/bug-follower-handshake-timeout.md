@@ -10,4 +10,6 @@ Row H35, which an independent tester, a model, found.
 
 **Limit.** A round trip above 1.5 s needs a higher `replication.stall.timeout.ms`.
 
+Behind a proxy that delayed each direction by 400 ms, a real follower joined the ISR with the fix, and not within 40 s without it.
+
 **Test.** `SlowLinkTest.followerKeepsItsFirstConnectionAfterASlowHandshake`.

@@ -129,9 +129,9 @@ public final class CheckpointJob {
 
     /**
      * Selects among {@code walFiles} those to adopt. The one at {@code walCursor} stays, so that a WAL directory without
-     * files always means damage.
+     * files always means damage. All batches are copied while the directory of the next extents has a bad inode.
      */
-    AdoptionPlan planAdoption(List<WalFile> walFiles, WalCursor walCursor) {
+    AdoptionPlan planAdoption(List<WalFile> walFiles, WalCursor walCursor) throws IOException {
         long firstExtentId = featureVersion == FeatureVersion.V1
                 ? (previous.number() + 1) << DataDirectory.FILE_COUNTER_BITS
                 : Extent.FIRST_CONSECUTIVE_ID + previous.extentCount();
@@ -150,6 +150,12 @@ public final class CheckpointJob {
                         .toList(),
                 context.settings().adoption(),
                 firstExtentId);
+        for (Extent extent : plan.getExtents()) {
+            if (!FileIo.tryCreateDirectory(context.disk(), Extent.getDirectory(extent.fileId()))) {
+                plan = AdoptionPlan.EMPTY;
+                break;
+            }
+        }
         return plan;
     }
 

@@ -190,6 +190,19 @@ public final class FileIo {
         }
     }
 
+    /** Creates {@code directory} if it is absent. Returns false if it has a bad inode, which only fsck can remove. */
+    public static boolean tryCreateDirectory(Disk disk, String directory) throws IOException {
+        try {
+            disk.createDirectories(directory);
+            return true;
+        } catch (IOException e) {
+            if (MediaErrors.isMediaError(e)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
     /** Deletes a file, unless its inode is unreadable. Only fsck removes such a file. */
     public static void deleteUnlessDamaged(Disk disk, String path) throws IOException {
         try {

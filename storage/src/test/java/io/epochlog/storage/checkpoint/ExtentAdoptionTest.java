@@ -9,6 +9,7 @@ import io.epochlog.storage.TestBatches;
 import io.epochlog.storage.common.AdoptionSettings;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.scrub.DirectoryMonitor;
+import io.epochlog.storage.segment.Extent;
 import io.epochlog.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,6 +45,20 @@ final class ExtentAdoptionTest {
 
         assertBatchesAreStored();
         assertThat(fixture.disk.listFiles("quarantine/")).isNotEmpty().hasSize(staleExtentCount);
+    }
+
+    @Test
+    void batchesAreCopiedWhileTheExtentDirectoryHasACorruptInode() throws IOException {
+        startStore(FeatureVersion.LATEST);
+        String directory = Extent.getDirectory(Extent.FIRST_CONSECUTIVE_ID);
+        fixture.disk.createDirectories(directory);
+        fixture.disk.corruptInode(directory);
+
+        appendBatches(40);
+
+        fixture.evictCache();
+        assertThat(fixture.readLog(fixture.getLog())).isEqualTo(batches);
+        assertThat(fixture.getCount("adopted_bytes")).isZero();
     }
 
     @Test
