@@ -1,6 +1,7 @@
 package io.epochlog.kafka;
 
 import io.epochlog.kafka.audit.AuditedDecoder;
+import io.epochlog.kafka.codec.ProduceRequestReader;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.security.AccessGate;
 import io.epochlog.kafka.security.AccessRules;
@@ -153,6 +154,7 @@ final class ApiRegistry implements Session.FrameDecoder {
             throw new InvalidRequestException("version=" + version + " of " + api.name()
                     + " is outside the supported versions " + api.minVersion() + " to " + api.maxVersion());
         }
+        boolean responseExpected = apiKey != ApiKeys.PRODUCE.id || readAcks(frame.duplicate(), version) != 0;
         Exchange exchange = new Exchange(
                 session,
                 header,
@@ -162,7 +164,14 @@ final class ApiRegistry implements Session.FrameDecoder {
                         ? api.decoder().decodeBody(header, frame)
                         : gate.decodeAuthorized(session, header, frame, api.decoder()));
         exchange.setFrameBytes(frameBytes);
+        exchange.setResponseExpected(responseExpected);
         return exchange;
+    }
+
+    private static short readAcks(ByteBuffer body, short version) {
+        ProduceRequestReader reader = new ProduceRequestReader();
+        reader.openRequest(body, version);
+        return reader.getAcks();
     }
 
     private int countEntries(ByteBuffer frame, short headerVersion) {

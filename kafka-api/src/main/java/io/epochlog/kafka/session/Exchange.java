@@ -54,6 +54,7 @@ public final class Exchange implements Runnable, Prefetchable {
     private boolean pooled;
     private boolean closesConnection;
     private boolean responseDropped;
+    private boolean responseExpected = true;
 
     public Exchange(
             Session session, RequestHeaderData header, int sizeBytes, StartMode startMode, Consumer<Exchange> handler) {
@@ -232,6 +233,15 @@ public final class Exchange implements Runnable, Prefetchable {
 
     public void setFrameBytes(int newFrameBytes) {
         frameBytes = newFrameBytes;
+    }
+
+    /** Returns false for a Produce request with {@code acks=0}. Not for a pooled exchange. */
+    boolean isResponseExpected() {
+        return responseExpected;
+    }
+
+    public void setResponseExpected(boolean expected) {
+        responseExpected = expected;
     }
 
     StartMode getStartMode() {

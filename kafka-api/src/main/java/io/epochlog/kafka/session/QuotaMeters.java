@@ -5,6 +5,8 @@ import io.epochlog.metadata.security.QuotaEntity;
 import io.epochlog.metadata.security.QuotaType;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class QuotaMeters {
     /** A client may be this far ahead of its rate. */
     static final long BURST_MS = 1_000;
+
+    /** As in Kafka, a debt is forgotten after this long without a charge. */
+    private static final long DEBT_WINDOW_MS = 11_000;
 
     private static final long SWEEP_INTERVAL_MS = 10_000;
 
@@ -46,34 +51,110 @@ final class QuotaMeters {
         return null;
     }
 
-    /** Returns for how long the client has to pause. */
-    int chargeQuota(Quota quota, long amount) {
-        return context.shards()
-                .getSharedState()
-                .getQuotaLedger()
-                .chargeQuota(quota, amount, context.getLoop().getEventMs());
+    /**
+     * Returns for how long the client has to pause.
+     *
+     * @param pauseEnforced false if the client can avoid that pause, so that others inherit at most {@link #DEBT_WINDOW_MS} of it
+     */
+    int chargeQuota(Quota quota, long amount, boolean pauseEnforced) {
+        return getLedger()
+                .chargeQuota(quota, amount, pauseEnforced, context.getLoop().getEventMs());
+    }
+
+    /** Returns when a request that has served no pause may start. A {@code newConnection} takes over the earliest abandoned time. */
+    long scheduleStart(Quota quota, boolean newConnection) {
+        return getLedger().scheduleStart(quota, newConnection, context.getLoop().getEventMs());
+    }
+
+    /** Keeps a result of {@link #scheduleStart} for a later connection, so that a client which reconnects does not start over. */
+    void abandonStart(Quota quota, long startMs) {
+        getLedger().abandonStart(quota, startMs);
+    }
+
+    private Ledger getLedger() {
+        return context.shards().getSharedState().getQuotaLedger();
+    }
+
+    private static final class Debt {
+        final Queue<Long> abandonedStartTimesMs = new PriorityQueue<>(1);
+
+        /** When the quota's rate will have covered all that was charged to it. */
+        double repaymentMs;
+
+        long chargeMs;
+        long latestStartMs = Long.MIN_VALUE;
+
+        /** The last charge or {@link Ledger#scheduleStart}. */
+        long accessMs;
+
+        Debt(long nowMs) {
+            repaymentMs = (double) nowMs;
+            chargeMs = nowMs;
+            accessMs = nowMs;
+        }
+
+        boolean isObsolete(long nowMs) {
+            return repaymentMs <= nowMs || nowMs - accessMs >= DEBT_WINDOW_MS;
+        }
     }
 
     /** The use of quotas on all shards of a broker. Only one that is overdrawn or partly used has an entry. Thread-safe. */
     static final class Ledger {
-        /** When each quota's rate will have covered all that was charged to it. */
-        private final SequencedMap<Quota, Double> repaymentTimesMs = new LinkedHashMap<>();
+        private final SequencedMap<Quota, Debt> debts = new LinkedHashMap<>();
 
         private long sweepMs;
 
-        private synchronized int chargeQuota(Quota quota, long amount, long nowMs) {
-
+        private synchronized int chargeQuota(Quota quota, long amount, boolean pauseEnforced, long nowMs) {
             if (nowMs - sweepMs >= SWEEP_INTERVAL_MS) {
                 sweepMs = nowMs;
-                repaymentTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
+                debts.values().removeIf(debt -> debt.isObsolete(nowMs));
             }
-            double repaymentMs = Math.max((double) nowMs, repaymentTimesMs.getOrDefault(quota, (double) nowMs))
-                    + 1e3 * (double) amount / quota.rate();
-            repaymentTimesMs.putLast(quota, repaymentMs);
-            if (repaymentTimesMs.size() > MAX_METER_COUNT) {
-                repaymentTimesMs.pollFirstEntry();
+            Debt debt = findDebt(quota, nowMs);
+            if (debt == null) {
+                debt = new Debt(nowMs);
+            } else if (nowMs - debt.chargeMs >= DEBT_WINDOW_MS) {
+                debt.repaymentMs = (double) nowMs;
+            }
+            double repaymentMs = debt.repaymentMs + 1e3 * (double) amount / quota.rate();
+            debt.repaymentMs = pauseEnforced
+                    ? repaymentMs
+                    : Math.max(debt.repaymentMs, Math.min(repaymentMs, (double) (nowMs + DEBT_WINDOW_MS)));
+            debt.chargeMs = nowMs;
+            debt.accessMs = nowMs;
+            debts.putLast(quota, debt);
+            if (debts.size() > MAX_METER_COUNT) {
+                debts.pollFirstEntry();
             }
             return (int) Math.max(0, repaymentMs - (double) (nowMs + BURST_MS));
+        }
+
+        /** Starts are at most {@link #DEBT_WINDOW_MS} apart, so a debt whose clients have left delays nobody for longer. */
+        private synchronized long scheduleStart(Quota quota, boolean newConnection, long nowMs) {
+            Debt debt = findDebt(quota, nowMs);
+            if (debt == null) {
+                return nowMs;
+            }
+            debt.accessMs = nowMs;
+            long dueMs = (long) (debt.repaymentMs - BURST_MS);
+            Long abandonedMs = newConnection ? debt.abandonedStartTimesMs.poll() : null;
+            if (abandonedMs != null) {
+                return Math.min(dueMs, abandonedMs);
+            }
+            long startMs = Math.min(dueMs, Math.max(debt.chargeMs, debt.latestStartMs) + DEBT_WINDOW_MS);
+            debt.latestStartMs = Math.max(debt.latestStartMs, startMs);
+            return startMs;
+        }
+
+        private synchronized void abandonStart(Quota quota, long startMs) {
+            Debt debt = debts.get(quota);
+            if (debt != null) {
+                debt.abandonedStartTimesMs.add(startMs);
+            }
+        }
+
+        private @Nullable Debt findDebt(Quota quota, long nowMs) {
+            Debt debt = debts.get(quota);
+            return debt == null || debt.isObsolete(nowMs) ? null : debt;
         }
     }
 }

@@ -196,6 +196,7 @@ public final class Session extends ClientState {
                 && !closed
                 && waitingExchange == null
                 && !isHoldingRequests()
+                && (throttle == null || throttle.isAdmitted())
                 && registry.isAcceptingRequests(getClientId())
                 && decoder.tryHandleInPlace(this, frame);
     }
@@ -390,6 +391,7 @@ public final class Session extends ClientState {
             registered = true;
             recordFirstRequest(exchange);
             registry.addSession(this);
+            throttle = registry.createThrottle(this);
         }
         if (context.shards().isSharded()) {
             getPlacement().recordRequest(exchange);
@@ -616,9 +618,7 @@ public final class Session extends ClientState {
     private long sendCompletedResponses() {
         acknowledgementTimer.endDelay();
         long sentBytes = 0;
-        if (throttle == null && !registry.getQuotaMeters().getDefinitions().isEmpty()) {
-            throttle = new SessionThrottle(this, registry.getQuotaMeters());
-        }
+        throttle = throttle != null ? throttle : registry.createThrottle(this);
         while (oldestExchange != null && oldestExchange.isCompleted() && !lastExchangeAnswered) {
             Exchange exchange = oldestExchange;
             oldestExchange = exchange.takeNext();
@@ -662,8 +662,10 @@ public final class Session extends ClientState {
         return unsentResponses;
     }
 
-    private void startWaitingExchanges() {
-        while (waitingExchange != null && canStart(waitingExchange.getStartMode())) {
+    void startWaitingExchanges() {
+        while (waitingExchange != null
+                && canStart(waitingExchange.getStartMode())
+                && (throttle == null || throttle.tryStart(waitingExchange, startedCount == 0))) {
             Exchange exchange = waitingExchange;
             waitingExchange = exchange.getNext();
             startedCount++;
@@ -687,6 +689,9 @@ public final class Session extends ClientState {
         waitingExchange = null;
         unansweredCount = 0;
         startedCount = 0;
+        if (throttle != null) {
+            throttle.handleClose();
+        }
         diskReads.handleClose();
         getConsumerState().handleClose();
         suspendLargeRequest();

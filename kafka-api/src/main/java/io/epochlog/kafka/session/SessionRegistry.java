@@ -120,6 +120,12 @@ public final class SessionRegistry {
         return sessions.size();
     }
 
+    /** Returns null while the cluster has no quota. */
+    @Nullable
+    SessionThrottle createThrottle(Session session) {
+        return quotaMeters.getDefinitions().isEmpty() ? null : new SessionThrottle(session, quotaMeters);
+    }
+
     QuotaMeters getQuotaMeters() {
         return quotaMeters;
     }

@@ -10,7 +10,11 @@ import java.util.Objects;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
-/** Applies quotas to one connection, as Kafka does: a response names a pause, during which no request is read. Confined to the state thread. */
+/**
+ * Applies quotas to one connection, as Kafka does: a response names a pause, during which no request is read. A client could avoid that
+ * by reconnecting, so a new connection is <i>queued</i> while its byte quota is overdrawn: each Produce or Fetch waits before it starts.
+ * It is read meanwhile, so that a disconnect discards the waiting requests. Confined to the state thread.
+ */
 final class SessionThrottle {
     /** Bounds the time until a change of the quotas ends a pause. */
     private static final long REVIEW_INTERVAL_MS = 1_000;
@@ -40,11 +44,27 @@ final class SessionThrottle {
     private final QuotaMeters meters;
     private final Map<QuotaType, QuotaMeters.Quota> quotas = new EnumMap<>(QuotaType.class);
     private @Nullable Object resolvedDefinitions;
+    private @Nullable String resolvedUserName;
+    private Admission admission = Admission.NEW;
+
+    /** What the first waiting request waits for, until {@code startMs}. */
+    private QuotaMeters.@Nullable Quota awaitedQuota;
+
+    private long startMs;
+    private boolean startReviewScheduled;
     private long resumeMs = Long.MIN_VALUE;
     private long pauseStartMs;
     private long longPauseEndMs = Long.MIN_VALUE / 2;
     private boolean paused;
     private boolean heldAfterLongPause;
+
+    enum Admission {
+        /** The connection has sent no Produce or Fetch. */
+        NEW,
+        QUEUED,
+        /** Only pauses limit the connection. */
+        ADMITTED
+    }
 
     /**
      * What a connection takes to another shard.
@@ -52,7 +72,7 @@ final class SessionThrottle {
      * @param remainingMs of the current pause, which began at {@code startMs}
      * @param followsLongPause whether requests that waited during a long pause can still arrive
      */
-    record Pause(long startMs, long remainingMs, boolean followsLongPause) {}
+    record Pause(long startMs, long remainingMs, boolean followsLongPause, Admission admission) {}
 
     SessionThrottle(Session session, QuotaMeters meters) {
         this.session = session;
@@ -71,6 +91,55 @@ final class SessionThrottle {
         return followsLongPause() && CHANGE_APIS.stream().anyMatch(exchange::hasApiKey);
     }
 
+    /** Returns false while Produce and Fetch requests have to pass {@link #tryStart}. */
+    boolean isAdmitted() {
+        return admission == Admission.ADMITTED;
+    }
+
+    /**
+     * Returns whether the connection's first waiting request starts now.
+     *
+     * @param earlierCharged whether all earlier requests are answered
+     */
+    boolean tryStart(Exchange exchange, boolean earlierCharged) {
+        // A producer with acks=0 can close right after sending, and repeats nothing.
+        if (isAdmitted() || !(exchange.isFetch() || (exchange.isProduce() && exchange.isResponseExpected()))) {
+            return true;
+        }
+        resolveQuotas();
+        QuotaMeters.Quota quota =
+                quotas.get(exchange.isFetch() ? QuotaType.CONSUMER_BYTE_RATE : QuotaType.PRODUCER_BYTE_RATE);
+        long nowMs = session.getContext().getLoop().getEventMs();
+        if (quota == null) {
+            awaitedQuota = null;
+            admission = Admission.ADMITTED;
+            return true;
+        }
+        if (!quota.equals(awaitedQuota)) {
+            if (admission == Admission.QUEUED && !earlierCharged) {
+                return false;
+            }
+            startMs = meters.scheduleStart(quota, admission == Admission.NEW);
+            admission = startMs <= nowMs && exchange.getNext() == null ? Admission.ADMITTED : Admission.QUEUED;
+        }
+        awaitedQuota = startMs > nowMs ? quota : null;
+        if (awaitedQuota != null && !startReviewScheduled) {
+            startReviewScheduled = true;
+            session.getContext().getLoop().scheduleMs(Math.min(REVIEW_INTERVAL_MS, startMs - nowMs), () -> {
+                startReviewScheduled = false;
+                session.startWaitingExchanges();
+            });
+        }
+        return awaitedQuota == null;
+    }
+
+    void handleClose() {
+        if (awaitedQuota != null) {
+            meters.abandonStart(awaitedQuota, startMs);
+            awaitedQuota = null;
+        }
+    }
+
     boolean hasProducerQuota() {
         return quotas.containsKey(QuotaType.PRODUCER_BYTE_RATE);
     }
@@ -78,12 +147,16 @@ final class SessionThrottle {
     Pause exportPause() {
         long nowMs = session.getContext().getLoop().getEventMs();
         return new Pause(
-                pauseStartMs, paused ? Math.max(1, resumeMs - nowMs) : 0, heldAfterLongPause || followsLongPause());
+                pauseStartMs,
+                paused ? Math.max(1, resumeMs - nowMs) : 0,
+                heldAfterLongPause || followsLongPause(),
+                admission);
     }
 
     void importPause(Pause pause) {
         long nowMs = session.getContext().getLoop().getEventMs();
         resolveQuotas();
+        admission = pause.admission();
         longPauseEndMs = pause.followsLongPause() ? nowMs : longPauseEndMs;
         if (pause.remainingMs() > 0) {
             pauseStartMs = pause.startMs();
@@ -114,26 +187,35 @@ final class SessionThrottle {
     @Nullable
     ResponseFrame chargeExchange(Exchange exchange, @Nullable ResponseFrame response) {
         resolveQuotas();
-        int pauseMs = Math.min(MAX_REQUEST_PAUSE_MS, chargeQuota(QuotaType.REQUEST_PERCENTAGE, 1));
+        int requestPauseMs = Math.min(
+                MAX_REQUEST_PAUSE_MS, chargeQuota(QuotaType.REQUEST_PERCENTAGE, 1, /* pauseEnforced= */ false));
+        int bytePauseMs = 0;
         if (exchange.isProduce()) {
-            pauseMs = Math.max(pauseMs, chargeQuota(QuotaType.PRODUCER_BYTE_RATE, exchange.getFrameBytes()));
+            bytePauseMs = chargeQuota(
+                    QuotaType.PRODUCER_BYTE_RATE, exchange.getFrameBytes(), /* pauseEnforced= */ response != null);
         } else if (exchange.isFetch() && response != null) {
-            pauseMs = Math.max(pauseMs, chargeQuota(QuotaType.CONSUMER_BYTE_RATE, response.getMaxSizeBytes()));
+            bytePauseMs =
+                    chargeQuota(QuotaType.CONSUMER_BYTE_RATE, response.getMaxSizeBytes(), /* pauseEnforced= */ true);
         }
+        int pauseMs = Math.max(requestPauseMs, bytePauseMs);
+        pauseReading(admission == Admission.QUEUED && response != null ? requestPauseMs : pauseMs);
+        return response == null || pauseMs == 0 ? response : exchange.addThrottleTime(response, pauseMs);
+    }
+
+    private void pauseReading(int pauseMs) {
         if (pauseMs == 0) {
-            return response;
+            return;
         }
         resumeMs = Math.max(resumeMs, session.getContext().getLoop().getEventMs() + pauseMs);
         if (!paused) {
             pauseStartMs = session.getContext().getLoop().getEventMs();
             reviewPause();
         }
-        return response == null ? null : exchange.addThrottleTime(response, pauseMs);
     }
 
-    private int chargeQuota(QuotaType type, long amount) {
+    private int chargeQuota(QuotaType type, long amount, boolean pauseEnforced) {
         QuotaMeters.Quota quota = quotas.get(type);
-        return quota == null ? 0 : meters.chargeQuota(quota, amount);
+        return quota == null ? 0 : meters.chargeQuota(quota, amount, pauseEnforced);
     }
 
     private void reviewPause() {
@@ -150,7 +232,11 @@ final class SessionThrottle {
 
     @SuppressWarnings("ReferenceEquality")
     private void resolveQuotas() {
-        if (resolvedDefinitions != meters.getDefinitions() && session.isAuthenticated()) {
+        // A SASL user replaces the principal of a certificate.
+        String userName = session.getAuthentication().findSaslUserName();
+        if ((resolvedDefinitions != meters.getDefinitions() || !Objects.equals(userName, resolvedUserName))
+                && session.isAuthenticated()) {
+            resolvedUserName = userName;
             resolvedDefinitions = meters.getDefinitions();
             for (QuotaType type : QuotaType.values()) {
                 QuotaMeters.Quota previous = quotas.get(type);

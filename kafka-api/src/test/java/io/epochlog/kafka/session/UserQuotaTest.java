@@ -22,10 +22,9 @@ import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in the quota of a SASL user. */
-class OpenQuotaTest {
+/** The quota of a SASL user, across its connections. */
+class UserQuotaTest {
     private static final int BYTES_PER_SECOND = 1_000;
     private static final int VALUE_BYTES = 6_000;
 
@@ -40,7 +39,11 @@ class OpenQuotaTest {
     void setQuota() {
         cluster.controller.commitRecords(List.of(new MetadataRecord.PutQuotas(
                 new QuotaEntity(QuotaEntity.Selector.selectName("billing"), QuotaEntity.Selector.ABSENT),
-                Map.of(QuotaType.PRODUCER_BYTE_RATE.getKey(), Integer.toString(BYTES_PER_SECOND)))));
+                Map.of(
+                        QuotaType.PRODUCER_BYTE_RATE.getKey(),
+                        Integer.toString(BYTES_PER_SECOND),
+                        QuotaType.CONSUMER_BYTE_RATE.getKey(),
+                        Integer.toString(BYTES_PER_SECOND)))));
         cluster.simulation.runForMs(10);
         assertThat(measureThrottleTimeMs(connectUser(null))).isPositive();
         assertThat(getLogEndOffset()).isOne();
@@ -49,7 +52,6 @@ class OpenQuotaTest {
 
     /** With {@code socket.timeout.ms=1200}, librdkafka replaces a connection that is paused for longer. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void quotaHoldsForClientThatReconnects() {
         long initialOffset = getLogEndOffset();
 
@@ -57,12 +59,11 @@ class OpenQuotaTest {
 
         assertThat((getLogEndOffset() - initialOffset) * VALUE_BYTES / 30)
                 .as("bytes per second")
-                .isLessThan(2 * BYTES_PER_SECOND);
+                .isBetween(BYTES_PER_SECOND / 2L, 3L * BYTES_PER_SECOND / 2);
     }
 
     /** Kafka forgets the use of a quota after 11 s. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void earlierUseOfQuotaExpires() {
         produceOnNewConnections(20, 100);
         cluster.simulation.runForMs(20_000);
@@ -71,9 +72,74 @@ class OpenQuotaTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void userQuotaAppliesToClientWithCertificate() {
         assertThat(measureThrottleTimeMs(connectUser("CN=billing-host"))).isPositive();
+    }
+
+    @Test
+    void quotaHoldsForConsumerThatReconnects() {
+        int responseCount = 0;
+        for (int index = 0; index < 25; index++) {
+            TestClient client = connectUser(null);
+            client.sendRequest(Requests.createFetch(topic, Requests.createPosition(0, 0)));
+            cluster.simulation.runForMs(1_200);
+            responseCount += client.getResponseCount();
+            client.close();
+        }
+
+        assertThat(responseCount * VALUE_BYTES / 30).isBetween(BYTES_PER_SECOND / 2, 3 * BYTES_PER_SECOND / 2);
+    }
+
+    @Test
+    void clientThatReconnectsIsServedWhileAnotherKeepsQuotaOverdrawn() {
+        TestClient steadyClient = connectUser(null);
+        measureThrottleTimeMs(steadyClient);
+        int responseCount = 0;
+        for (int index = 0; index < 25; index++) {
+            if (index % 4 == 0) {
+                steadyClient.sendRequest(createNextProduce());
+            }
+            TestClient client = connectUser(null);
+            client.sendRequest(createNextProduce());
+            cluster.simulation.runForMs(1_200);
+            responseCount += client.getResponseCount();
+            client.close();
+        }
+
+        assertThat(responseCount).isPositive();
+    }
+
+    /** Such a producer repeats nothing, so its request does not wait. */
+    @Test
+    void unacknowledgedRecordsAreStoredAndLeaveBoundedDebt() {
+        for (int index = 0; index < 20; index++) {
+            TestClient client = connectUser(null);
+            client.sendRequest(createNextProduce().setAcks((short) 0));
+            cluster.simulation.runForMs(100);
+            client.close();
+        }
+        assertThat(getLogEndOffset()).isEqualTo(21);
+
+        TestClient client = connectUser(null);
+        client.sendRequest(createNextProduce());
+        cluster.simulation.runForMs(11_000);
+        assertThat(client.receiveResponse(ProduceResponseData.class).throttleTimeMs())
+                .isLessThan(11_000);
+    }
+
+    @Test
+    void removalOfQuotaStartsWaitingRequest() {
+        measureThrottleTimeMs(connectUser(null));
+        TestClient client = connectUser(null);
+        client.sendRequest(createNextProduce());
+        cluster.simulation.runForMs(500);
+        assertThat(client.hasResponse()).isFalse();
+
+        cluster.controller.commitRecords(List.of(new MetadataRecord.PutQuotas(
+                new QuotaEntity(QuotaEntity.Selector.selectName("billing"), QuotaEntity.Selector.ABSENT), Map.of())));
+        cluster.simulation.runForMs(1_100);
+
+        assertThat(client.hasResponse()).isTrue();
     }
 
     private void produceOnNewConnections(int connectionCount, long lifetimeMs) {
