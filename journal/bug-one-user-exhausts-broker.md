@@ -17,6 +17,9 @@ Row X5. A model found it by comparing the manual with the promises.
 | Evict connections of the largest user for a smaller one | Rejected: any user could disconnect half of the main job |
 | Store each group's principal | Rejected: a new format, and existing groups have none |
 
+The first version closed a refused connection at once. KafkaJS retries a disconnect only before it authenticates, so it failed at its start, where it had recovered before.
+Its first Metadata request now waits for a slot.
+
 **Tests.** `KafkaListenerTest.principalLeavesConnectionsForOthers`, `SaslTest.closesConnectionBeyondShareOfItsUserBeforeItsFirstRequest`, `MemoryLimitTest`.
 
 **Cost.** One user gets 97% of the connections, and its refusal now follows the handshakes. Its offsets get 97% of a share.

@@ -84,6 +84,9 @@ design for one listener. The ClientHello does not reveal the client's key, so no
 The trial found two faults of the JDK's path, which P-521 authorities could already select. It answers each key update, and a client that read no answers
 exhausted a heap of 160 MiB. Counting Netty's pending bytes did not prevent that; they now count fourfold. It also allowed TLS 1.2 renegotiation.
 
+The library contains `SSL_CTX_set_verify_algorithm_prefs`, which would admit P-521 and Ed25519 keys, and `SSL_key_update`, with which the broker could change its key before the
+JDK asks. Neither has a Java binding or an exported symbol in netty-tcnative 2.0.85 (`javap`, `nm -D`), so the foreign function API cannot call them either. Both fixes need a change of that library.
+
 ### Between nodes
 
 A node's own key does not select the provider between nodes. One renewed certificate would otherwise pass its own check, and be refused by all other nodes.

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.security;
 
 import io.epochlog.groups.api.TopicFilter;
+import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.common.ApiError;
 import io.epochlog.kafka.operator.OperatorProtocol;
 import io.epochlog.kafka.operator.OperatorResponse;
@@ -36,6 +37,11 @@ import org.jspecify.annotations.Nullable;
  * state thread last published. It parses the request separately, so handlers hold no authorization logic.
  */
 public final class AccessGate {
+    /** Above the time for which KafkaJS retries a refused connection, and below the clients' default request timeouts. */
+    private static final long ADMISSION_TIMEOUT_MS = 15_000;
+
+    private static final long ADMISSION_RETRY_INTERVAL_MS = 1_000;
+
     private final BrokerContext context;
     private final SecuritySettings settings;
     private final AccessRules rules;
@@ -113,16 +119,37 @@ public final class AccessGate {
     public Consumer<Exchange> decodeAuthorized(
             Session session, RequestHeaderData header, ByteBuffer body, RequestDecoder decoder) {
         Consumer<Exchange> handler = decodeForPrincipal(session, header, body, decoder);
-        // Refusing at the first request, and not during the authentication, makes every client retry.
-        return session.getAuthentication().isAdmitted()
-                ? handler
-                : exchange -> {
-                    if (session.getAuthentication().tryAdmitPrincipal()) {
-                        handler.accept(exchange);
-                    } else {
-                        session.closeConnection();
-                    }
-                };
+        if (session.getAuthentication().isAdmitted()) {
+            return handler;
+        }
+        boolean isMetadata = header.requestApiKey() == ApiKeys.METADATA.id;
+        return exchange -> startIfAdmitted(exchange, handler, isMetadata);
+    }
+
+    /**
+     * Closes a connection beyond its principal's share. Some clients give up after a disconnect during the authentication or their first
+     * Metadata request, so that request waits for a slot.
+     */
+    private void startIfAdmitted(Exchange exchange, Consumer<Exchange> handler, boolean isMetadata) {
+        Session session = exchange.getSession();
+        if (session.isClosed()) {
+            return;
+        }
+        if (session.getAuthentication().tryAdmitPrincipal()) {
+            handler.accept(exchange);
+        } else if (!isMetadata
+                || session.getProfile().hasBehavior(ClientBehavior.REPEATS_AFTER_DISCONNECT)
+                || context.getLoop().getEventMs() - exchange.getStartMs() >= ADMISSION_TIMEOUT_MS) {
+            session.closeConnection();
+        } else {
+            context.getLoop().scheduleMs(ADMISSION_RETRY_INTERVAL_MS, () -> {
+                try {
+                    startIfAdmitted(exchange, handler, true);
+                } catch (RuntimeException e) {
+                    context.failConnection(session, e);
+                }
+            });
+        }
     }
 
     private Consumer<Exchange> decodeForPrincipal(

@@ -39,6 +39,7 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFirs
 import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirstMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The SASL exchange, including input that no stock client sends. */
@@ -168,6 +169,20 @@ class SaslTest {
 
         assertThat(client.awaitResponse()).isFalse();
         assertThat(principals).containsExactly("User:CN=host", "User:admin");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, true", "20000, false"})
+    void metadataRequestWaitsForShareOfItsUser(long refusalMs, boolean expectedAnswered) {
+        TestClient client = connectUser("admin", PASSWORD);
+        client.principalAdmission = _ -> false;
+        client.sendRequest(Requests.createMetadata());
+        cluster.simulation.runForMs(refusalMs);
+        assertThat(client.hasResponse()).isFalse();
+
+        client.principalAdmission = _ -> true;
+
+        assertThat(client.awaitResponse()).isEqualTo(expectedAnswered);
     }
 
     @Test

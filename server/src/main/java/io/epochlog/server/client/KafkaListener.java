@@ -43,6 +43,9 @@ public final class KafkaListener {
     /** In order of arrival. A link that has authenticated meanwhile is removed when it is next examined. */
     private final SequencedSet<SessionLink> unauthenticatedLinks = new LinkedHashSet<>();
 
+    /** Those beyond their principal's share, which can wait for a slot. */
+    private final SequencedSet<SessionLink> refusedLinks = new LinkedHashSet<>();
+
     private Function<Channel, Runnable> connectionTracker = _ -> () -> {};
     private final List<Channel> listenerChannels = new CopyOnWriteArrayList<>();
     private BooleanSupplier idleConnectionEvictor = () -> false;
@@ -178,6 +181,7 @@ public final class KafkaListener {
     private void removeLink(SessionLink link) {
         connectionCount--;
         unauthenticatedLinks.remove(link);
+        refusedLinks.remove(link);
         shares.removeLink(link);
     }
 
@@ -193,8 +197,10 @@ public final class KafkaListener {
                                     principal,
                                     shares.getConnectionCount(principal),
                                     limits.maxConnections()));
+            refusedLinks.add(link);
             return false;
         }
+        refusedLinks.remove(link);
         shares.addLink(link, principal);
         return true;
     }
@@ -202,7 +208,17 @@ public final class KafkaListener {
     /** The evicted connection closes a moment later, on its own loop, and counts until then. */
     private boolean evictConnection() {
         return connectionCount < limits.maxConnections() + MAX_CLOSING_COUNT
-                && (evictUnauthenticatedLink() || idleConnectionEvictor.getAsBoolean());
+                && (evictRefusedLink() || evictUnauthenticatedLink() || idleConnectionEvictor.getAsBoolean());
+    }
+
+    private boolean evictRefusedLink() {
+        if (refusedLinks.isEmpty()) {
+            return false;
+        }
+        refusedLinks
+                .removeFirst()
+                .rejectClient("its principal has its share of client.max.connections=" + limits.maxConnections());
+        return true;
     }
 
     /** Clients without credentials cannot lock others out by occupying all connections. */

@@ -99,8 +99,13 @@ class KafkaListenerTest {
         for (int count = 0; count < 97; count++) {
             assertThat(connectPrincipal("User:first")).isTrue();
         }
-        assertThat(connectPrincipal("User:first")).isFalse();
-        assertThat(connectPrincipal("User:second")).isTrue();
+        for (int count = 0; count < 3; count++) {
+            assertThat(connectPrincipal("User:first")).isFalse();
+        }
+        Socket oldestRefused = sockets.get(97);
+        Socket other = connect();
+        assertClosed(oldestRefused);
+        assertThat(admitPrincipal(other, "User:second")).isTrue();
 
         for (Socket socket : List.of(sockets.get(0), sockets.get(1))) {
             socket.close();
@@ -541,7 +546,11 @@ class KafkaListenerTest {
 
     /** Returns whether {@code principal} is admitted. */
     private boolean connectPrincipal(String principal) throws Exception {
-        sendRequest(connect(), EchoSession.PAUSE);
+        return admitPrincipal(connect(), principal);
+    }
+
+    private boolean admitPrincipal(Socket socket, String principal) throws Exception {
+        sendRequest(socket, EchoSession.PAUSE);
         ClientConnection connection = (ClientConnection) takeNext(events);
         CompletableFuture<Boolean> admitted =
                 CompletableFuture.supplyAsync(() -> connection.admitPrincipal(principal), stateLoop::execute);
