@@ -25,6 +25,9 @@ public final class GroupProtections {
         RequestException.requireWithinLimit("groupIdLength", request.groupId().length(), MAX_GROUP_ID_LENGTH);
         RequestException.requireWithinLimit(
                 "protectedGroupCount", config.protectedGroupIds().size(), MAX_GROUPS_PER_TOPIC);
+        if (request.enabled() && request.groupId().isEmpty()) {
+            throw new RequestException(ControllerError.INVALID_REQUEST, "the group ID is empty");
+        }
         if (request.enabled() && (topic.isInternal() || config.isCompacted())) {
             throw new RequestException(
                     ControllerError.INVALID_REQUEST,

@@ -173,7 +173,8 @@ public final class Leader extends PrefetchBatch.Target implements Role, Partitio
 
     @Override
     public long getMaxValidTimestampMs() {
-        return limits.getMaxTimestampMs(context.getAppendTimeMs());
+        // The retention time does not jump back with the wall clocks.
+        return limits.getMaxTimestampMs(Math.max(context.getAppendTimeMs(), getRetentionTimeMs()));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.epochlog.storage.snapshot.LogSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +36,19 @@ final class MarkerTimestampTest {
         assertThat(Objects.requireNonNull(snapshots.getFirst().droppedTimestamps())
                         .maxMs())
                 .isLessThan(scenario.getNode(A).getWallClockMs());
+    }
+
+    @Test
+    void lookupByTimeFindsCorrectTimestampAfterClocksJumpBack() {
+        TransactionScenario producer = TransactionScenario.startProducer(2);
+        ClusterScenario scenario = producer.scenario;
+        producer.timestampMs = scenario.getNode(A).getWallClockMs();
+        producer.writeValue(0, "charge");
+        producer.endTransaction(true);
+        shiftAllClocks(scenario, -CLOCK_JUMP_MS);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.connectClient(A).listOffset(1)).isEqualTo("offset=0");
     }
 
     private static void shiftAllClocks(ClusterScenario scenario, long deltaMs) {

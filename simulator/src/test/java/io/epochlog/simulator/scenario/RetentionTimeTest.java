@@ -5,6 +5,7 @@ import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.runtime.FeatureVersion;
@@ -111,6 +112,8 @@ final class RetentionTimeTest extends RetentionTestBase {
         scenario.commitRecords(A, 10);
         requestExpiry(getLeader().getRetentionTimeMs() + 1_000, RETENTION_MS);
         requestExpiry(0, 1);
+        assertThat(scenario.callController(A, new ControllerRequest.SetProtection(Scenario.TOPIC_ID, "", true)))
+                .isInstanceOf(ControllerReply.Failure.class);
         scenario.callController(A, new ControllerRequest.SetProtection(Scenario.TOPIC_ID, "billing", true));
         requestExpiry(0, RETENTION_MS);
         assertThat(scenario.getState().minLogStartOffset()).isZero();
