@@ -120,6 +120,11 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
     }
 
     @Override
+    public boolean isTopicPurged(PartitionId id) {
+        return thread.getTopics().findStoredTopic(id.topicId()) == null;
+    }
+
+    @Override
     public int getLastForcedEpoch() {
         return thread.getTopics().getLastForcedEpoch(partitionId);
     }

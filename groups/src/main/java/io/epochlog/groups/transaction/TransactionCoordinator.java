@@ -248,7 +248,7 @@ public final class TransactionCoordinator {
             checkNotEnding(known);
             ongoing = createTransaction(known);
         }
-        if (outcome == Outcome.COMMITTED && host.sumForcedEpochs(ongoing.partitionIds()) > ongoing.forcedEpochSum()) {
+        if (outcome == Outcome.COMMITTED && mayHaveLostBatches(ongoing)) {
             // It is rollback-only, or a partition may have lost all of its batches, and cannot report that itself.
             forceAbort(known, ongoing, true);
             throw Errors.PRODUCER_FENCED.exception();
@@ -259,6 +259,13 @@ public final class TransactionCoordinator {
                 : known;
         decideTransaction(next, ongoing.withOutcome(outcome));
         return next.producer();
+    }
+
+    /** A purged topic no longer adds to the sum, which can hide the increase of another partition. */
+    private boolean mayHaveLostBatches(Transaction ongoing) {
+        long sum = host.sumForcedEpochs(ongoing.partitionIds());
+        return sum > ongoing.forcedEpochSum()
+                || (sum > 0 && ongoing.partitionIds().stream().anyMatch(host::isTopicPurged));
     }
 
     /** Answers a partition in which a transaction of the request's producer is open. */

@@ -23,6 +23,8 @@ public interface TransactionHost {
     /** Returns whether the topic is hidden or purged, or was undeleted under another name. */
     boolean hasTopicLostName(PartitionId partitionId);
 
+    boolean isTopicPurged(PartitionId partitionId);
+
     /** Returns the epoch of the last forced election of the offsets partition itself, or -1. */
     int getLastForcedEpoch();
 

@@ -23,6 +23,8 @@ final class CoordinatorHost implements TransactionHost {
     RecordTable<PostponedMarker.Key, PostponedMarker> postponedTable;
     long maxHeapBytes = 1 << 20;
     int lastForcedEpoch = -1;
+    List<PartitionId> forcedIds = List.of();
+    List<PartitionId> purgedIds = List.of();
 
     /** The partitions of hidden topics that refuse their markers. */
     List<PartitionId> refusingIds = List.of();
@@ -95,7 +97,14 @@ final class CoordinatorHost implements TransactionHost {
 
     @Override
     public long sumForcedEpochs(List<PartitionId> partitionIds) {
-        return 0;
+        return partitionIds.stream()
+                .filter(id -> !purgedIds.contains(id) && forcedIds.contains(id))
+                .count();
+    }
+
+    @Override
+    public boolean isTopicPurged(PartitionId partitionId) {
+        return purgedIds.contains(partitionId);
     }
 
     @Override

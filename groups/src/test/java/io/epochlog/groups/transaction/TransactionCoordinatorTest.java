@@ -41,6 +41,17 @@ class TransactionCoordinatorTest {
     }
 
     @Test
+    void purgeOfOneTopicDoesNotHideForcedElectionOfAnother() {
+        PartitionId other = new PartitionId(new UUID(3, 4), 0);
+        host.forcedIds = List.of(other);
+        host.coordinator.addPartitions(ID, producer, List.of(PARTITION, other));
+        host.forcedIds = List.of(PARTITION, other);
+        host.purgedIds = List.of(other);
+
+        assertRefused(() -> endInVersion2(producer, COMMITTED), Errors.PRODUCER_FENCED);
+    }
+
+    @Test
     void repeatsEndAndInitAfterFailover() {
         beginTransaction(producer);
         ProducerIdentity next = endInVersion2(producer, COMMITTED);
