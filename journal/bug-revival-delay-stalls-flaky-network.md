@@ -5,7 +5,8 @@ From the third sequence on, one change took 3.3 s, and producers stalled for 5.3
 
 **Cause.** A regression of [the congestion work](bug-congested-controller-link.md): each failure within a minute doubled a broker's revival delay to 3.2 s, also while a second broker was down, so that partitions had one replica.
 
-**Fix.** The delay is not doubled while another broker is down, unless the controller's link is congested. **Test.** `CongestedLinkTest.revivalIsNotDelayedWhileAnotherBrokerIsDown`.
+**Fix.** The delay is not doubled while another broker is down, unless most heartbeats are late by half the timeout.
+The first version made an exception for any congestion, and still stalled for 8.2 s: two reconnecting brokers of four, 84 ms late, count as one. **Test.** `CongestedLinkTest.revivalIsNotDelayedWhileAnotherBrokerIsDown`.
 
 ## Four leaders in two seconds
 

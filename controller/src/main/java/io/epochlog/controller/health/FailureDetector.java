@@ -277,11 +277,11 @@ public final class FailureDetector {
     }
 
     /**
-     * Partitions that the broker shares with another failed one refuse writes until either returns. Behind a congested link,
-     * failures are probably false, and each revival adds to the congestion.
+     * Partitions that the broker shares with another failed one refuse writes until either returns. If heartbeats are
+     * late by half the timeout, failures are probably false, and each revival adds to the congestion.
      */
     private boolean isRevivalUrgent(BrokerState broker) {
-        return !isLinkCongested()
+        return getCongestionDelayMs() < settings.sessionTimeoutMs() / 2
                 && committedState.get().getImage().getBrokers().stream()
                         .anyMatch(other -> !other.live()
                                 && other.identity().brokerId()
