@@ -17,6 +17,7 @@ final class FileTransactions {
     private final Map<LogPosition, Outcome> outcomesByPosition = new HashMap<>();
     private final Map<Long, List<LogPosition>> openPositionsByProducerId = new HashMap<>();
     private final Set<LogPosition> markerPositions = new HashSet<>();
+    private final Map<Long, Integer> firstMarkerEpochsByProducerId = new HashMap<>();
     private long endOffset;
 
     /** Takes the file's intact batches in order. */
@@ -38,10 +39,17 @@ final class FileTransactions {
             outcomesByPosition.put(position, Outcome.UNKNOWN);
         } else {
             markerPositions.add(position);
+            firstMarkerEpochsByProducerId.putIfAbsent(
+                    BatchHeader.getProducerId(batch, 0), (int) BatchHeader.getProducerEpoch(batch, 0));
             Outcome outcome = kind == TransactionBatches.Kind.COMMIT ? Outcome.COMMITTED : Outcome.ABORTED;
             openPositions.forEach(open -> outcomesByPosition.put(open, outcome));
             openPositions.clear();
         }
+    }
+
+    /** Returns the producer epoch of the producer's first marker in the file, or -1. */
+    int findFirstMarkerEpoch(long producerId) {
+        return firstMarkerEpochsByProducerId.getOrDefault(producerId, -1);
     }
 
     boolean isMarker(LogPosition position) {

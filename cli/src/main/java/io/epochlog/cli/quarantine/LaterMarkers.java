@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -17,8 +18,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class LaterMarkers {
     private final Map<Long, List<RemovedBatch>> pendingBatchesByProducerId = new HashMap<>();
     private final Map<LogPosition, Outcome> outcomesByPosition = new HashMap<>();
+    private final ToIntFunction<RemovedBatch> earlierMarkerEpochs;
 
-    LaterMarkers(List<RemovedBatch> batchesWithoutMarker) {
+    /** {@code earlierMarkerEpochs} is {@link PartitionQuarantine#findEarlierMarkerEpoch}. */
+    LaterMarkers(List<RemovedBatch> batchesWithoutMarker, ToIntFunction<RemovedBatch> earlierMarkerEpochs) {
+        this.earlierMarkerEpochs = earlierMarkerEpochs;
         batchesWithoutMarker.forEach(batch -> pendingBatchesByProducerId
                 .computeIfAbsent(batch.producerId(), _ -> new ArrayList<>())
                 .add(batch));
@@ -29,6 +33,7 @@ final class LaterMarkers {
         List<RemovedBatch> pendingBatches = pendingBatchesByProducerId.get(logBatch.producerId());
         if (pendingBatches != null) {
             pendingBatches.removeIf(batch -> logBatch.baseOffset() >= batch.divergenceOffset()
+                    && !tryApplyRepeatedMarker(batch, logBatch)
                     && logBatch.producerEpoch() == batch.identities().getFirst().getProducerEpoch()
                     && applyLogBatch(batch.position(), logBatch));
         }
@@ -40,6 +45,16 @@ final class LaterMarkers {
 
     Outcome getOutcome(LogPosition position) {
         return outcomesByPosition.getOrDefault(position, Outcome.UNKNOWN);
+    }
+
+    /**
+     * Returns whether {@code logBatch} can replace the removed marker of an earlier transaction. While that one awaits an operator, the leader
+     * writes no marker for the batch's own, so it can have committed.
+     */
+    private boolean tryApplyRepeatedMarker(RemovedBatch batch, RecordBatch logBatch) {
+        return logBatch.isControlBatch()
+                && logBatch.producerEpoch() == earlierMarkerEpochs.applyAsInt(batch)
+                && outcomesByPosition.putIfAbsent(batch.position(), Outcome.PROBABLY_COMMITTED) == null;
     }
 
     /**

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ final class PartitionQuarantine {
     private final EpochHistory history = new EpochHistory();
     private final NavigableMap<LogPosition, RemovedBatch> batches = new TreeMap<>();
     private final NavigableMap<LogPosition, RemovedBatch> replacedBatches = new TreeMap<>();
+    private final Map<LogPosition, Integer> earlierMarkerEpochs = new HashMap<>();
     private final List<String> fileLocations = new ArrayList<>();
     private final List<PrunedRange> prunedRanges = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
@@ -60,6 +63,11 @@ final class PartitionQuarantine {
                                 .filter(batch -> batch.getEndOffset() <= leaderLog.logStartOffset()))
                 .sorted(Comparator.comparing(RemovedBatch::position))
                 .toList();
+    }
+
+    /** For a batch without a marker, returns the producer epoch of its producer's first removed marker, or -1. */
+    int findEarlierMarkerEpoch(RemovedBatch batch) {
+        return earlierMarkerEpochs.getOrDefault(batch.position(), -1);
     }
 
     /** Returns the files that hold removed batches. */
@@ -160,6 +168,10 @@ final class PartitionQuarantine {
             long divergenceOffset = findDivergenceOffset(
                     batch.position(), removedBatches.getFirst().position());
             addBatch(batches, batch, divergenceOffset, transactions);
+            if (transactions.getOutcome(batch.position()) == RemovedBatch.Outcome.UNKNOWN) {
+                earlierMarkerEpochs.merge(
+                        batch.position(), transactions.findFirstMarkerEpoch(batch.producerId()), Math::max);
+            }
         }
         if (!removedBatches.isEmpty() || hasReplacedBatch) {
             fileLocations.add(file.getLocation());

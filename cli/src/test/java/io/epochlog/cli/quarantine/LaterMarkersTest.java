@@ -1,0 +1,61 @@
+package io.epochlog.cli.quarantine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.kafka.operator.ReplicaState;
+import io.epochlog.metadata.LogPosition;
+import io.epochlog.metadata.OffsetGap;
+import io.epochlog.metadata.OffsetGaps;
+import io.epochlog.metadata.PartitionId;
+import io.epochlog.storage.epoch.EpochEntry;
+import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.storage.record.TransactionBatches;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A forced election has removed the marker of one transaction, and the records of its producer's next one. An operator has ended the first. */
+final class LaterMarkersTest {
+    private static final long PRODUCER_ID = 7;
+
+    @ParameterizedTest
+    @CsvSource({"0, false, PROBABLY_COMMITTED", "1, false, PROBABLY_COMMITTED", "0, true, ABORTED", "1, true, ABORTED"})
+    void operatorsMarkerDoesNotDecideNextTransaction(
+            short nextEpoch, boolean hasOwnAbort, RemovedBatch.Outcome expected) {
+        ByteBuffer records = MemoryRecords.withTransactionalRecords(
+                        4, Compression.NONE, PRODUCER_ID, nextEpoch, 0, 1, new SimpleRecord(1, Utils.utf8("debit")))
+                .buffer();
+        PartitionQuarantine quarantine = new PartitionQuarantine(
+                new ReplicaState(
+                        new PartitionId(new UUID(1, 1), 0),
+                        List.of(new EpochEntry(1, 0), new EpochEntry(5, 3)),
+                        0,
+                        3,
+                        3,
+                        new LogPosition(5, 3),
+                        0),
+                new OffsetGaps(List.of(new OffsetGap(5, 3, 1_000, 0))),
+                false,
+                List.of(new RestorePlanTest.InMemoryFile(List.of(createAbortMarker(3, 1, 0), records))));
+        LaterMarkers markers = new LaterMarkers(quarantine.listBatches(), quarantine::findEarlierMarkerEpoch);
+
+        markers.addLogBatch(RemovedBatch.decodeBatch(createAbortMarker(1_000, 5, 0)));
+        if (hasOwnAbort) {
+            markers.addLogBatch(RemovedBatch.decodeBatch(createAbortMarker(1_001, 5, nextEpoch)));
+        }
+
+        assertThat(markers.getOutcome(new LogPosition(1, 4))).isEqualTo(expected);
+    }
+
+    private static ByteBuffer createAbortMarker(long offset, int leaderEpoch, int producerEpoch) {
+        ByteBuffer marker = TransactionBatches.createMarker(PRODUCER_ID, producerEpoch, false, 1);
+        BatchHeader.assignPosition(marker, 0, offset, leaderEpoch);
+        return marker;
+    }
+}

@@ -1,0 +1,14 @@
+# `quarantine restore` omitted a transaction that followed one with an unknown outcome
+
+**Found by** an independent tester, a model: `restore-omits-committed-transaction-after-unknown-outcome`.
+
+**Symptom.** A transaction committed while its partition was offline. Its removed debit counted as `UNCOMMITTED` for good, also with `--include-uncertain`.
+
+**Cause.** While an earlier transaction of the producer awaits an operator, the leader writes no marker for a later one. The command found none, or took the operator's abort for it.
+
+**Fix.** If the files hold an earlier marker of the producer, the log's first marker of that producer epoch can be its replacement. The batch is then `UNCERTAIN`, unless a marker of its own follows.
+Making every batch without a marker `UNCERTAIN` was rejected, since `--include-uncertain` would then append transactions that are still open.
+
+**Test.** `LaterMarkersTest`.
+
+**Cost.** In transaction protocol 1, an aborted transaction after a wholly removed one of the same producer is `UNCERTAIN` too.
