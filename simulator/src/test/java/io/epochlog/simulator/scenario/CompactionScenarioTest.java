@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a cluster compacts, and what replicas that missed it hold afterwards. A record is {@code key=value}, and a tombstone {@code key}. */
 final class CompactionScenarioTest {
@@ -381,6 +382,28 @@ final class CompactionScenarioTest {
         scenario.recoverBrokers(A, B);
 
         awaitRecords(records);
+    }
+
+    /** The consumer passes offset 1, which only the former leader has compacted, and stops before the records that the election removes. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void consumerIsToldOfRecordThatForcedElectionMakesCurrentAgain() {
+        String epochEnd = Scenario.runSetUp(() -> {
+            startCluster(WITHOUT_DELAYS);
+            commitRecords(A, "b=1", "a=1", "c=1");
+            int consumerEpoch = scenario.getState().epoch();
+            scenario.getNode(C).kill();
+            scenario.runForMs(1_000);
+            commitRecords(A, Collections.nCopies(8, "a=2").toArray(String[]::new));
+            scenario.runForMs(4_000);
+            assertThat(readRecords(A)).containsExactly("b=1", "c=1", "a=2");
+            scenario.forceElection(2, C, A, B);
+            scenario.recoverBrokers(A, B);
+            assertThat(readRecords(C)).containsExactly("b=1", "a=1", "c=1");
+            return scenario.connectClient(C).findEpochEnd(consumerEpoch);
+        });
+
+        assertThat(epochEnd).matches(".*:[01]");
     }
 
     /** The consumer never receives offset 1, but its log agrees with the forced leader's up to offset 2. */
