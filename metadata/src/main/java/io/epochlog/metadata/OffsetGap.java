@@ -1,6 +1,7 @@
 package io.epochlog.metadata;
 
 import io.epochlog.runtime.codec.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets that a forced election, a possible restore or a deleted topic of the same name leaves unused, so that no offset ever names two records.
@@ -14,6 +15,8 @@ import io.epochlog.runtime.codec.Since;
  *     from quarantine
  * @param uploadsIgnored S19: the operator has preferred the elected log to the uploaded records that it lacks
  * @param restore R16: the election has removed no record, but the logs can be from a backup, whose cluster has used later offsets
+ * @param tail of the log that a restore gap follows; null if all its records were committed and decided. Until an epoch starts, its
+ *     {@code stableOffset} is the common end of all replicas, or 0 if they differ
  */
 public record OffsetGap(
         int epoch,
@@ -21,12 +24,18 @@ public record OffsetGap(
         long endOffset,
         long deletedOffset,
         @Since(5) boolean uploadsIgnored,
-        @Since(5) boolean restore) {
+        @Since(5) boolean restore,
+        @Since(5) @Nullable UnsettledTail tail) {
     /** More records than any epoch holds. */
     public static final long OFFSET_INCREMENT = 1_000_000_000_000L;
 
     public OffsetGap(int epoch, long startOffset, long endOffset, long deletedOffset) {
         this(epoch, startOffset, endOffset, deletedOffset, false, false);
+    }
+
+    public OffsetGap(
+            int epoch, long startOffset, long endOffset, long deletedOffset, boolean uploadsIgnored, boolean restore) {
+        this(epoch, startOffset, endOffset, deletedOffset, uploadsIgnored, restore, null);
     }
 
     /** Returns the gap with which a partition begins if deleted topics of its name used the offsets below {@code firstOffset}. */
@@ -40,22 +49,26 @@ public record OffsetGap(
     }
 
     public OffsetGap withStartOffset(long newStartOffset) {
-        return new OffsetGap(epoch, newStartOffset, endOffset, deletedOffset, uploadsIgnored, restore);
+        return new OffsetGap(epoch, newStartOffset, endOffset, deletedOffset, uploadsIgnored, restore, tail);
+    }
+
+    public OffsetGap withTail(@Nullable UnsettledTail newTail) {
+        return new OffsetGap(epoch, startOffset, endOffset, deletedOffset, uploadsIgnored, restore, newTail);
     }
 
     public OffsetGap withEpoch(int newEpoch) {
-        return new OffsetGap(newEpoch, startOffset, endOffset, deletedOffset, uploadsIgnored, restore);
+        return new OffsetGap(newEpoch, startOffset, endOffset, deletedOffset, uploadsIgnored, restore, tail);
     }
 
     public OffsetGap withDeletedOffset(long newDeletedOffset) {
-        return new OffsetGap(epoch, startOffset, endOffset, newDeletedOffset, uploadsIgnored, restore);
+        return new OffsetGap(epoch, startOffset, endOffset, newDeletedOffset, uploadsIgnored, restore, tail);
     }
 
     public OffsetGap markUploadsIgnored(boolean isRestore) {
-        return new OffsetGap(epoch, startOffset, endOffset, deletedOffset, true, isRestore);
+        return new OffsetGap(epoch, startOffset, endOffset, deletedOffset, true, isRestore, tail);
     }
 
     public OffsetGap withEndOffset(long newEndOffset) {
-        return new OffsetGap(epoch, startOffset, newEndOffset, deletedOffset, uploadsIgnored, restore);
+        return new OffsetGap(epoch, startOffset, newEndOffset, deletedOffset, uploadsIgnored, restore, tail);
     }
 }

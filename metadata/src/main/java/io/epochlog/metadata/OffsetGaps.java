@@ -1,6 +1,7 @@
 package io.epochlog.metadata;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,23 @@ public record OffsetGaps(List<OffsetGap> gaps) {
                 .filter(offset -> offset <= position)
                 .max()
                 .orElse(0);
+    }
+
+    /**
+     * R16: returns the offset from which the abandoned history of {@code epoch} can differ from a backup that lacks this epoch; or
+     * {@code Long.MAX_VALUE}.
+     *
+     * @param previousEpochs gives the log's last epoch below a gap's
+     */
+    public long findUnsettledOffset(int epoch, IntUnaryOperator previousEpochs) {
+        long offset = Long.MAX_VALUE;
+        for (OffsetGap gap : gaps) {
+            UnsettledTail tail = gap.tail();
+            if (tail != null && epoch < gap.epoch() && epoch > previousEpochs.applyAsInt(gap.epoch())) {
+                offset = Math.min(offset, tail.stableOffset());
+            }
+        }
+        return offset;
     }
 
     /** Returns the offset at which the partition began. Lower offsets belong to deleted topics of the same name. */

@@ -20,9 +20,11 @@ public final class PartitionView {
     private static final int ALL_FLAGS = HAS_LEADER | HAS_SHARDS | HAS_START | HAS_GAP_FLAGS;
     private static final int GAP_IGNORES_UPLOADS = 1;
     private static final int GAP_IS_RESTORE = 2;
+    private static final int GAP_HAS_TAIL = 4;
     private static final int MEMBER_LENGTH = 3;
     private static final int START_LENGTH = 3;
     private static final int GAP_LENGTH = 4;
+    private static final int GAP_FLAGS_LENGTH = 3;
     private static final int HIDDEN_RANGE_LENGTH = 2;
 
     // The indexes of the values with a fixed position.
@@ -91,13 +93,20 @@ public final class PartitionView {
             addIntegers(target, state.targetShardIndexes());
         }
         if (hasGapFlags) {
-            state.offsetGaps().forEach(gap -> target.addValue(encodeGapFlags(gap)));
+            for (OffsetGap gap : state.offsetGaps()) {
+                UnsettledTail tail = gap.tail();
+                target.addValue(encodeGapFlags(gap))
+                        .addValue(tail == null ? 0 : tail.stableOffset())
+                        .addValue(tail == null ? 0 : tail.openOffset());
+            }
         }
         return target.encodeBytes();
     }
 
     private static int encodeGapFlags(OffsetGap gap) {
-        return (gap.uploadsIgnored() ? GAP_IGNORES_UPLOADS : 0) | (gap.restore() ? GAP_IS_RESTORE : 0);
+        return (gap.uploadsIgnored() ? GAP_IGNORES_UPLOADS : 0)
+                | (gap.restore() ? GAP_IS_RESTORE : 0)
+                | (gap.tail() != null ? GAP_HAS_TAIL : 0);
     }
 
     /** Shows partition {@code index} of {@code topic}, which may be null. Returns false if there is none. */
@@ -126,7 +135,7 @@ public final class PartitionView {
         startIndex = leaderIndex + (hasFlag(HAS_LEADER) ? MEMBER_LENGTH : 0);
         shardsIndex = startIndex + (hasFlag(HAS_START) ? START_LENGTH : 0);
         gapFlagsIndex = hasFlag(HAS_SHARDS) ? skipList(skipList(shardsIndex, 1), 1) : shardsIndex;
-        int endIndex = gapFlagsIndex + (hasFlag(HAS_GAP_FLAGS) ? values.getInt(gapsIndex) : 0);
+        int endIndex = gapFlagsIndex + (hasFlag(HAS_GAP_FLAGS) ? values.getInt(gapsIndex) * GAP_FLAGS_LENGTH : 0);
         if (endIndex != values.getSize() || (values.getLong(FLAGS) & ~ALL_FLAGS) != 0) {
             throw new MalformedDataException("a partition has flags=" + values.getLong(FLAGS) + " and valueCount="
                     + values.getSize() + ", expected " + endIndex);
@@ -239,14 +248,18 @@ public final class PartitionView {
         OffsetGap[] gaps = new OffsetGap[values.getInt(gapsIndex)];
         for (int index = 0; index < gaps.length; index++) {
             int first = gapsIndex + 1 + index * GAP_LENGTH;
-            int flags = hasFlag(HAS_GAP_FLAGS) ? values.getInt(gapFlagsIndex + index) : 0;
+            int flagsIndex = gapFlagsIndex + index * GAP_FLAGS_LENGTH;
+            int flags = hasFlag(HAS_GAP_FLAGS) ? values.getInt(flagsIndex) : 0;
             gaps[index] = new OffsetGap(
                     values.getInt(first),
                     values.getLong(first + 1),
                     values.getLong(first + 2),
                     values.getLong(first + 3),
                     (flags & GAP_IGNORES_UPLOADS) != 0,
-                    (flags & GAP_IS_RESTORE) != 0);
+                    (flags & GAP_IS_RESTORE) != 0,
+                    (flags & GAP_HAS_TAIL) != 0
+                            ? new UnsettledTail(values.getLong(flagsIndex + 1), values.getLong(flagsIndex + 2))
+                            : null);
         }
         return List.of(gaps);
     }

@@ -8,6 +8,7 @@ import io.epochlog.metadata.HiddenRange;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.UnsettledTail;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
@@ -103,10 +104,16 @@ public final class PartitionTransitions {
      * R16: precedes an election among logs that can be from a backup. Two restores of one backup have equal disks, so only {@code extraOffsetCount}
      * separates their offsets.
      */
-    static PartitionState addRestoreGap(PartitionState state, long extraOffsetCount) {
+    static PartitionState addRestoreGap(PartitionState state, long extraOffsetCount, long sharedEndOffset) {
         long endOffset = Math.addExact(computeOffsetBound(state), extraOffsetCount);
         OffsetGap gap = new OffsetGap(
-                Math.incrementExact(state.epoch()), endOffset, endOffset, state.getVisibleStartOffset(), false, true);
+                Math.incrementExact(state.epoch()),
+                endOffset,
+                endOffset,
+                state.getVisibleStartOffset(),
+                false,
+                true,
+                new UnsettledTail(sharedEndOffset, sharedEndOffset));
         return changeGaps(
                 state,
                 Stream.concat(state.offsetGaps().stream(), Stream.of(gap)).toList());
@@ -212,7 +219,11 @@ public final class PartitionTransitions {
 
     /** R3. {@code lineage} does not contain {@code start} yet. */
     public static PartitionState startEpoch(
-            PartitionState state, List<BrokerIncarnation> isr, LineageEntry start, EpochLineage lineage) {
+            PartitionState state,
+            List<BrokerIncarnation> isr,
+            LineageEntry start,
+            @Nullable UnsettledTail tail,
+            EpochLineage lineage) {
         // Without a gap, a forced election can restart the log below the deleted offset, and its new records are not
         // deleted.
         long nextRecordOffset = Math.max(start.startOffset(), state.getGaps().getMinRecordOffset());
@@ -223,11 +234,12 @@ public final class PartitionTransitions {
                 start,
                 minLogStartOffset,
                 clampRanges(state.hiddenRanges(), minLogStartOffset, nextRecordOffset),
-                locateGaps(extendPendingGaps(state, start), start, lineage));
+                locateGaps(completePendingGaps(state, start, tail), start, lineage));
     }
 
-    /** After a restore, the leader can continue after uploads that contain gaps of their own. The new gaps move above those. */
-    private static List<OffsetGap> extendPendingGaps(PartitionState state, LineageEntry start) {
+    /** After a restore, the leader can continue after uploads that contain gaps of their own. The new gaps move above those, and record {@code tail}. */
+    private static List<OffsetGap> completePendingGaps(
+            PartitionState state, LineageEntry start, @Nullable UnsettledTail tail) {
         if (!state.isRestorePending()) {
             return state.offsetGaps();
         }
@@ -238,8 +250,17 @@ public final class PartitionTransitions {
                 .reduce(0, Math::max);
         long addedCount = Math.ceilDiv(missingCount, OffsetGap.OFFSET_INCREMENT) * OffsetGap.OFFSET_INCREMENT;
         return state.offsetGaps().stream()
-                .map(gap -> isPending.test(gap) ? gap.withEndOffset(gap.endOffset() + addedCount) : gap)
+                .map(gap -> isPending.test(gap)
+                        ? gap.withEndOffset(gap.endOffset() + addedCount).withTail(selectTail(gap.tail(), tail, start))
+                        : gap)
                 .toList();
+    }
+
+    private static @Nullable UnsettledTail selectTail(
+            @Nullable UnsettledTail pending, @Nullable UnsettledTail reported, LineageEntry start) {
+        return pending == null || reported == null
+                ? null
+                : reported.excludeSharedRecords(pending.stableOffset(), start.startOffset());
     }
 
     /** Until an epoch after a forced election has committed, successive leaders can begin its gap at different offsets. */

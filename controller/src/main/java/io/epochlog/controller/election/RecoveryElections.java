@@ -484,11 +484,15 @@ public final class RecoveryElections {
 
     private void completeElection(
             WriteBatch batch, PartitionId partitionId, BrokerIncarnation leader, ElectionKind kind) {
-        long continuousCount = listValidReports(batch.getImage(), partitionId, batch.getPartition(partitionId)).stream()
-                .filter(Report::continuous)
-                .count();
+        List<Report> validReports = listValidReports(batch.getImage(), partitionId, batch.getPartition(partitionId));
+        long continuousCount = validReports.stream().filter(Report::continuous).count();
         skipLostEpochs(batch, partitionId);
-        RestoreGaps.addGapIfRequired(batch, partitionId, continuousCount, wallClockMs.getAsLong());
+        RestoreGaps.addGapIfRequired(
+                batch,
+                partitionId,
+                continuousCount,
+                validReports.stream().map(Report::position).toList(),
+                wallClockMs.getAsLong());
         reports.remove(partitionId);
         elections.electLeader(batch, partitionId, leader, kind);
     }

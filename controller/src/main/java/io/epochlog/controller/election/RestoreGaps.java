@@ -3,11 +3,14 @@ package io.epochlog.controller.election;
 import io.epochlog.controller.common.RequestException;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
+import java.util.List;
+import java.util.Set;
 
 /**
  * R16: a recovery cannot distinguish restarted brokers from restored ones, whose cluster has used later offsets since the backup. It assumes a
@@ -23,7 +26,12 @@ final class RestoreGaps {
     private RestoreGaps() {}
 
     /** Precedes each recovery election and forced election. {@code continuousCount} replicas have reported that they are continuous. */
-    static void addGapIfRequired(WriteBatch batch, PartitionId partitionId, long continuousCount, long wallClockMs) {
+    static void addGapIfRequired(
+            WriteBatch batch,
+            PartitionId partitionId,
+            long continuousCount,
+            List<LogPosition> logEnds,
+            long wallClockMs) {
         MetadataImage image = batch.getImage();
         PartitionState partition = batch.getPartition(partitionId);
         int generationEpoch = Generations.getFirstEpoch(image.getGeneration());
@@ -39,7 +47,13 @@ final class RestoreGaps {
         }
         // The checkpoint is equal in all restores of one backup, and only the wall clock orders those.
         long ageMs = Math.floorMod(wallClockMs - image.getRetentionCheckpoint().timeMs(), MAX_AGE_MS);
+        long sharedEndOffset = logEnds.size() == partition.replicas().size()
+                        && Set.copyOf(logEnds).size() == 1
+                ? logEnds.getFirst().offset()
+                : 0;
         batch.addBarrier();
-        batch.putPartition(partitionId, PartitionTransitions.addRestoreGap(partition, 1 + ageMs * OFFSETS_PER_MS));
+        batch.putPartition(
+                partitionId,
+                PartitionTransitions.addRestoreGap(partition, 1 + ageMs * OFFSETS_PER_MS, sharedEndOffset));
     }
 }

@@ -85,7 +85,7 @@ public final class ProposalHandler {
                             partitionId,
                             fromLeader && isValidStart(partition, sender, start),
                             start.isr(),
-                            start.start());
+                            start);
                 }
             }
             case PartitionProposal.ChangeIsr change -> {
@@ -216,7 +216,7 @@ public final class ProposalHandler {
             PartitionId partitionId,
             boolean valid,
             List<BrokerIncarnation> isr,
-            @Nullable LineageEntry start) {
+            PartitionProposal.@Nullable StartEpoch start) {
         PartitionState partition = batch.getPartition(partitionId);
         if (valid && isJoinPremature(batch, partitionId, partition, isr)) {
             // The sender repeats its proposal.
@@ -242,7 +242,11 @@ public final class ProposalHandler {
                 start == null
                         ? PartitionTransitions.changeIsr(partition, isr)
                         : PartitionTransitions.startEpoch(
-                                partition, isr, start, batch.getState().getLineage(partitionId)));
+                                partition,
+                                isr,
+                                start.start(),
+                                start.tail(),
+                                batch.getState().getLineage(partitionId)));
         if (!isr.equals(partition.isr())) {
             batch.addCommitCallback(() -> isrChanges.recordChange(partition, isr));
         }

@@ -4,9 +4,11 @@ import io.epochlog.metadata.BrokerIncarnation;
 import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.UnsettledTail;
 import io.epochlog.runtime.codec.Since;
 import io.epochlog.runtime.codec.WireTag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's request to change a partition. It has no reply: the outcome appears in the metadata, and the sender
@@ -21,10 +23,21 @@ public sealed interface PartitionProposal {
 
     /**
      * R3. {@code isr} is the leader's pair and at least one recorded pair of another broker.
+     *
+     * @param tail null unless a restore is pending, and the log's end is unsettled
      */
     @WireTag(1)
-    record StartEpoch(PartitionId partitionId, int version, LineageEntry start, List<BrokerIncarnation> isr)
-            implements PartitionProposal {}
+    record StartEpoch(
+            PartitionId partitionId,
+            int version,
+            LineageEntry start,
+            List<BrokerIncarnation> isr,
+            @Since(5) @Nullable UnsettledTail tail)
+            implements PartitionProposal {
+        public StartEpoch(PartitionId partitionId, int version, LineageEntry start, List<BrokerIncarnation> isr) {
+            this(partitionId, version, start, isr, null);
+        }
+    }
 
     /** R4. Members that are not in the recorded ISR must be live, assigned replicas. */
     @WireTag(2)

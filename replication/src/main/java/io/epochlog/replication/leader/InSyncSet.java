@@ -5,11 +5,13 @@ import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.UnsettledTail;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.api.ReplicationSettings;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.transaction.TransactionRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's view of its ISR: the first ISR of the epoch (R3), later changes (R4) and the commit point (R5). */
 final class InSyncSet {
@@ -93,7 +96,20 @@ final class InSyncSet {
         members.addAll(liveMembers.isEmpty() ? otherMembers : liveMembers);
         LogPosition end = log.getEndPosition();
         LineageEntry start = new LineageEntry(state.epoch(), end.offset(), end.epoch());
-        submitProposal(new PartitionProposal.StartEpoch(log.getPartitionId(), state.version(), start, members));
+        submitProposal(new PartitionProposal.StartEpoch(
+                log.getPartitionId(), state.version(), start, members, findUnsettledTail()));
+    }
+
+    private @Nullable UnsettledTail findUnsettledTail() {
+        if (!state.isRestorePending() || log.getStableOffset() == log.getLogEndOffset()) {
+            return null;
+        }
+        long openOffset = log.getTransactions().isComplete()
+                ? log.getTransactions().listOpenTransactions().stream()
+                        .mapToLong(TransactionRange::firstOffset)
+                        .reduce(log.getLogEndOffset(), Math::min)
+                : log.getStableOffset();
+        return new UnsettledTail(log.getStableOffset(), openOffset);
     }
 
     /**

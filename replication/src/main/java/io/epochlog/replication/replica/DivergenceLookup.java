@@ -23,7 +23,7 @@ public final class DivergenceLookup {
 
     private final ReplicationContext context;
     private final PartitionLog log;
-    private final Consumer<@Nullable LogPosition> callback;
+    private Consumer<@Nullable LogPosition> callback;
     /** Below this epoch, one without a lineage may have held records that a forced election removed. */
     private int lostLineageEpoch;
 
@@ -46,6 +46,8 @@ public final class DivergenceLookup {
      */
     public void startForConsumer(int epoch) {
         forConsumer = true;
+        Consumer<@Nullable LogPosition> onResult = callback;
+        callback = end -> onResult.accept(end == null ? null : excludeUnsettledTail(epoch, end));
         PartitionState state = findState();
         lostLineageEpoch = state == null || state.getGaps().findRemovalOffset(epoch) < Long.MAX_VALUE
                 ? 0
@@ -228,6 +230,19 @@ public final class DivergenceLookup {
      */
     private boolean mayLackRestoredRecords(int epoch, int loggedEpoch) {
         return epoch < findLastRestoreEpoch() && epoch - loggedEpoch >= Generations.FORCED_EPOCH_INCREMENT;
+    }
+
+    /** R16: a restore aborts the backup's open transactions, and commits its uncommitted records. The abandoned history can have done neither. */
+    private LogPosition excludeUnsettledTail(int consumerEpoch, LogPosition end) {
+        PartitionState state = findState();
+        if (state == null) {
+            return end;
+        }
+        long unsettledOffset = state.getGaps()
+                .findUnsettledOffset(
+                        consumerEpoch, gapEpoch -> findEpochEnd(gapEpoch - 1).epoch());
+        return new LogPosition(
+                end.epoch(), Math.min(end.offset(), Math.max(unsettledOffset, state.getVisibleStartOffset())));
     }
 
     private int findLastRestoreEpoch() {

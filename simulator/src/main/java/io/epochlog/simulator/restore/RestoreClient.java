@@ -47,13 +47,16 @@ public final class RestoreClient {
     /** Returns the values by offset. */
     public NavigableMap<Long, String> produceRecords(int count) {
         NavigableMap<Long, String> values = new TreeMap<>();
-        TransactionRequests requests = TransactionRequests.createUninitialized("", "", RestorableCluster.TOPIC_NAME);
         for (int index = 0; index < count; index++) {
             String value = "record" + recordCount++;
-            MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, createRecord(value));
-            values.put(produceBatch(requests.createProduce(0, batch).setTransactionalId(null), 12), value);
+            values.put(produceBatch(createProduce(value), 12), value);
         }
         return values;
+    }
+
+    /** Sends one record once, and ignores the result. */
+    public void sendRecord() {
+        var _ = client.callBroker(restorable.findLeaderId(), createProduce("record" + recordCount++), 12);
     }
 
     /** Ends the previous transaction of {@code transactionalId}. */
@@ -145,6 +148,12 @@ public final class RestoreClient {
     private static void addValues(RecordBatch batch, NavigableMap<Long, String> values) {
         batch.forEach(
                 record -> values.put(record.offset(), Utils.utf8(record.value()).replace(PADDING, "")));
+    }
+
+    private static ApiMessage createProduce(String value) {
+        return TransactionRequests.createUninitialized("", "", RestorableCluster.TOPIC_NAME)
+                .createProduce(0, MemoryRecords.withRecords(Compression.NONE, createRecord(value)))
+                .setTransactionalId(null);
     }
 
     private static SimpleRecord createRecord(String value) {

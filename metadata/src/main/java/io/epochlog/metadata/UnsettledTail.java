@@ -1,0 +1,14 @@
+package io.epochlog.metadata;
+
+/**
+ * R16: the end of a restored log, which the abandoned history can have replaced or decided differently.
+ *
+ * @param stableOffset the records below it were known to be committed, and their transactions to be decided
+ * @param openOffset the first offset of the oldest transaction without a marker, or the log end
+ */
+public record UnsettledTail(long stableOffset, long openOffset) {
+    /** The saved high watermark lags. But no clean election can have replaced a record that every replica had, up to {@code sharedEndOffset}. */
+    public UnsettledTail excludeSharedRecords(long sharedEndOffset, long logEndOffset) {
+        return sharedEndOffset >= logEndOffset ? new UnsettledTail(openOffset, openOffset) : this;
+    }
+}
