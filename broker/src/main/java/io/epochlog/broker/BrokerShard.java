@@ -1,10 +1,10 @@
 package io.epochlog.broker;
 
-import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.groups.GroupCoordinator;
 import io.epochlog.kafka.KafkaApi;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.disk.HiddenDataReport;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.replication.ReplicaManager;
 import io.epochlog.replication.SharedReplication;

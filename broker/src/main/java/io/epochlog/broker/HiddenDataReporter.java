@@ -1,11 +1,11 @@
 package io.epochlog.broker;
 
-import io.epochlog.controller.protocol.HiddenDataReport;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.ControllerChannel;
+import io.epochlog.metadata.disk.HiddenDataReport;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;

@@ -1,7 +1,7 @@
 package io.epochlog.broker;
 
 import io.epochlog.controller.client.BrokerDiskStatus;
-import io.epochlog.controller.protocol.HiddenDataReport;
+import io.epochlog.metadata.disk.HiddenDataReport;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.ActiveClock;

@@ -1,6 +1,6 @@
 package io.epochlog.controller.client;
 
-import io.epochlog.controller.protocol.HiddenDataReport;
+import io.epochlog.metadata.disk.HiddenDataReport;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import java.util.List;

@@ -9,6 +9,7 @@ import io.epochlog.metadata.control.LoadReport;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.control.RequestOrigin;
 import io.epochlog.metadata.disk.DiskReport;
+import io.epochlog.metadata.disk.HiddenDataReport;
 import io.epochlog.metadata.disk.StoreStatus;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.codec.Codec;

@@ -1,4 +1,4 @@
-package io.epochlog.controller.protocol;
+package io.epochlog.metadata.disk;
 
 import io.epochlog.metadata.PartitionId;
 import java.util.List;
