@@ -2,9 +2,6 @@ package io.epochlog.kafka.fetch;
 
 import io.epochlog.storage.record.BatchHeader;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Shortens the runs of batches without records that compaction leaves. kafka-go parses what follows a second one as a record, and panics. */
 final class EmptyBatches {
@@ -23,14 +20,14 @@ final class EmptyBatches {
                 || BatchHeader.getRecordCount(batches, batches.position()) > 0) {
             return batches;
         }
-        long lastOffset = BatchHeader.getEndOffset(batches, batches.position()) - 1;
-        ByteBuffer truncated = MemoryRecords.withRecords(
-                        lastOffset, Compression.NONE, new SimpleRecord(0, (byte[]) null))
-                .buffer()
-                .limit(BatchHeader.SIZE_BYTES);
+        // A copy of the header announces one record of one byte, which is omitted.
+        ByteBuffer truncated = ByteBuffer.allocate(BatchHeader.SIZE_BYTES + 1)
+                .put(batches.duplicate())
+                .clear();
+        BatchHeader.describeRecords(truncated, 0, 0, 0, 1);
         return ByteBuffer.allocate(2 * BatchHeader.SIZE_BYTES)
                 .put(batches.duplicate())
-                .put(truncated)
+                .put(truncated.slice(0, BatchHeader.SIZE_BYTES))
                 .flip();
     }
 
