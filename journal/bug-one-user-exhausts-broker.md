@@ -18,7 +18,8 @@ Row X5. A model found it by comparing the manual with the promises.
 | Store each group's principal | Rejected: a new format, and existing groups have none |
 
 The first version closed a refused connection at once. KafkaJS retries a disconnect only before it authenticates, so it failed at its start, where it had recovered before.
-Its first Metadata request now waits for a slot.
+Its first Metadata request now waits for a slot. With a limit of 1,000, Java, librdkafka, kafka-python, aiokafka and KafkaJS then recovered from a refusal of 6 s.
+With a limit of 100, the three remaining slots did not hold all five, and KafkaJS and aiokafka still failed; aiokafka also did before the change.
 
 **Tests.** `KafkaListenerTest.principalLeavesConnectionsForOthers`, `SaslTest.closesConnectionBeyondShareOfItsUserBeforeItsFirstRequest`, `MemoryLimitTest`.
 

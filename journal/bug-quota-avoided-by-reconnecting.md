@@ -18,6 +18,7 @@ those of `acks=0` and `request_percentage`, raise it to at most 11 s. The quota 
 | A retriable error | Rejected: a producer without retries would lose the records |
 | Cap every debt at 11 s | Rejected: 100 producers with batches of 1 MB would get nine times a quota of 1 MB/s |
 
-**Test.** `UserQuotaTest`.
+**Test.** `UserQuotaTest`. The six clients now produce 0.99 MB/s and consume 0.91 MB/s with a quota of 1 MB/s.
+A kafka-python 2.3.0 producer stalls for over 20 s after a pause of 130 ms, with and without this change; its sender does not consult `throttle_delay`.
 
 **Cost.** A short-lived client of an overdrawn quota now waits before its first response. Short-lived producers with `acks=0` still exceed a quota, as in Kafka.
