@@ -18,6 +18,7 @@ import io.epochlog.runtime.order.RequestSender;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
@@ -32,8 +33,13 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 
 /** Serves TxnOffsetCommit, and the markers of offsets partitions. Confined to the state thread; static methods run on the group thread. */
 final class TransactionOffsetApi {
+    private static final int FIRST_VERSION_WITH_ABORTABLE_ERROR = 4;
     private static final int FIRST_VERSION_ADDING_PARTITION = 5;
     private static final int FIRST_TOPIC_ID_VERSION = 6;
+
+    /** An abort ends their cause or lets the application retry later, but the Java producer would take them as fatal. */
+    private static final Set<Errors> ABORTABLE_ERRORS =
+            Set.of(Errors.INVALID_TXN_STATE, Errors.OFFSET_OUT_OF_RANGE, Errors.INVALID_COMMIT_OFFSET_SIZE);
 
     private final CoordinatorPartitionRouter router;
     private final TransactionChannel channel;
@@ -56,8 +62,9 @@ final class TransactionOffsetApi {
     void commitOffsets(TxnOffsetCommitRequestData request, TransactionService.Client client) {
         RequestContext context = client.getContext();
         RequestSender sender = client.getSource().getSender();
-        Consumer<Errors> onError =
-                error -> client.sendResponse(TxnOffsetCommitRequest.getErrorResponse(request, error));
+        Consumer<TxnOffsetCommitResponseData> onResponse =
+                response -> client.sendResponse(convertAbortableErrors(response, context.apiVersion()));
+        Consumer<Errors> onError = error -> onResponse.accept(TxnOffsetCommitRequest.getErrorResponse(request, error));
         // The commit stays with this leadership, because the marker can go to any other.
         OffsetsPartition partition = router.findLedPartition(request.groupId());
         if (partition == null) {
@@ -85,7 +92,7 @@ final class TransactionOffsetApi {
                                     (coordinatorPartition, reply) -> reply.complete(runCommit(
                                             coordinatorPartition, context, request, owner, sender, mayOutliveAbort)),
                                     error -> TxnOffsetCommitRequest.getErrorResponse(request, error.error()),
-                                    client::sendResponse)
+                                    onResponse)
                             .acceptEarlierTopics((earlier, current) -> request.topics().stream()
                                     .allMatch(topic -> earlier.hasSameTopic(current, topic.topicId(), topic.name())))
                             .reportLateRequestTo(client.getSource()));
@@ -114,6 +121,17 @@ final class TransactionOffsetApi {
                                 _ -> TransactionReply.RETRY,
                                 callback)
                         .acceptEarlierTopics(TopicCondition.ALWAYS));
+    }
+
+    private static TxnOffsetCommitResponseData convertAbortableErrors(
+            TxnOffsetCommitResponseData response, short version) {
+        if (version >= FIRST_VERSION_WITH_ABORTABLE_ERROR) {
+            response.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .filter(partition -> ABORTABLE_ERRORS.contains(Errors.forCode(partition.errorCode())))
+                    .forEach(partition -> partition.setErrorCode(Errors.TRANSACTION_ABORTABLE.code()));
+        }
+        return response;
     }
 
     private static Errors convertStatus(Status status) {

@@ -222,7 +222,7 @@ class MemoryLimitTest {
         assertThat(fixture.awaitResponse(member.sendJoin()).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
     }
 
-    private static GroupSettings createSettings(long maxMemberBytes) {
+    static GroupSettings createSettings(long maxMemberBytes) {
         return new GroupSettings(
                 1, 1_000, 1_800_000, 300, 1_000_000, 3_000, 500, 1_000_000, 4 << 20, 2, 100, 1 << 20, maxMemberBytes);
     }
