@@ -9,7 +9,8 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 
 /** Turns a failure of the S3 client into a message that names the setting at fault. A service's own text can quote the request's signature, and is omitted. */
 final class S3Errors {
-    static final String CREDENTIAL_SOURCES = "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the AWS profile files";
+    static final String CREDENTIAL_SOURCES =
+            "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, the AWS profile files, or AWS_ROLE_ARN and AWS_WEB_IDENTITY_TOKEN_FILE";
 
     private S3Errors() {}
 
