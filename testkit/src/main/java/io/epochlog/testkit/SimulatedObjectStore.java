@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,8 @@ public final class SimulatedObjectStore implements ObjectStore {
     private int faultPercent;
     private boolean stopped;
     private long changeCount;
+    private long responseDelayNanos;
+    private Optional<String> incompatibility = Optional.empty();
 
     /** What can happen to one request. */
     public enum Fault {
@@ -79,6 +82,16 @@ public final class SimulatedObjectStore implements ObjectStore {
         stopped = newStopped;
     }
 
+    /** Delays each later response by {@code delayMs}, without a timeout. */
+    public void setResponseDelayMs(long delayMs) {
+        responseDelayNanos = delayMs * 1_000_000;
+    }
+
+    /** Sets the result of {@link #findIncompatibility}. */
+    public void setIncompatibility(String cause) {
+        incompatibility = Optional.of(cause);
+    }
+
     /** Returns the live content, which a test may change. */
     public NavigableMap<String, ByteBuffer> getObjects() {
         return objects;
@@ -105,6 +118,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     @Override
     public String getBucketName() {
         return "simulated";
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findIncompatibility() {
+        return sendRequest("LIST ", drawFault(), () -> incompatibility);
     }
 
     @Override
@@ -189,7 +207,8 @@ public final class SimulatedObjectStore implements ObjectStore {
             try {
                 T value = operation.get();
                 if (fault != Fault.LOST_RESPONSE) {
-                    simulation.scheduleNanos(random.nextLong(MAX_LATENCY_NANOS), () -> result.complete(value));
+                    simulation.scheduleNanos(
+                            responseDelayNanos + random.nextLong(MAX_LATENCY_NANOS), () -> result.complete(value));
                 }
             } catch (ObjectStoreException failure) {
                 result.completeExceptionally(failure);

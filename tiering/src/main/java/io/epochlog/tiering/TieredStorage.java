@@ -13,6 +13,7 @@ import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.replication.api.RemoteStorage;
 import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.runtime.node.NodeRuntime;
+import io.epochlog.runtime.objectstore.ObjectStore;
 import io.epochlog.storage.api.LogStore;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
@@ -27,9 +28,12 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry point of tiered storage, for the leaders and followers of one {@link LogStore}. Without a bucket and tiered topics it sets no timer. Confined to the state thread. */
 public final class TieredStorage implements RemoteStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(TieredStorage.class);
     private static final long REQUEST_TIMEOUT_MS = 2_000;
     private static final int RENEWING_BROKER_COUNT = 3;
     private static final int MAX_PROBLEM_COUNT = 10;
@@ -40,7 +44,8 @@ public final class TieredStorage implements RemoteStorage {
     private final WaitingLeaders waitingLeaders;
     private final Job renewal;
     private boolean ticking;
-    private boolean bucketReached;
+    private boolean bucketChecked;
+    private boolean bucketCompatible;
 
     /** {@code localLogs} reads {@code logStore}. */
     public TieredStorage(
@@ -174,13 +179,20 @@ public final class TieredStorage implements RemoteStorage {
                 : context.claims.renewClaim().thenApply(_ -> false);
     }
 
-    /** The controller refuses {@code remote.storage.enable} until a broker has reached a bucket. A wrong setting shows in the log until then. */
+    /** The controller refuses {@code remote.storage.enable} until a bucket has passed the check of a broker. A wrong setting shows in the log until then. */
     private CompletableFuture<Boolean> registerBucket(String bucketName) {
-        if (!bucketReached) {
-            return context.callStore(store -> store.listKeys("", "", 1)).thenApply(_ -> bucketReached = true);
+        if (!bucketChecked) {
+            return context.callStore(ObjectStore::findIncompatibility).thenApply(incompatibility -> {
+                incompatibility.ifPresent(cause ->
+                        LOG.warn("object.store.bucket={} is unsuitable for tiered storage: {}", bucketName, cause));
+                bucketCompatible = incompatibility.isEmpty();
+                bucketChecked = true;
+                return true;
+            });
         }
         MetadataImage image = context.controller.getImage();
-        if (image.getFeatureVersion() < FeatureVersion.V4
+        if (!bucketCompatible
+                || image.getFeatureVersion() < FeatureVersion.V4
                 || !image.getRemote().bucketName().isEmpty()) {
             return completedFuture(false);
         }

@@ -80,7 +80,7 @@ public final class RemoteOperations {
             return "remote.storage.enable=true is invalid for a topic that is or was compacted (cleanup.policy=compact)";
         }
         return image.getRemote().bucketName().isEmpty()
-                ? "remote.storage.enable=true needs a bucket, and no broker has reached one; set object.store.bucket on all brokers, and see their logs"
+                ? "remote.storage.enable=true needs a bucket, and no broker has reached one that passes its check; set object.store.bucket on all brokers, and see their logs"
                 : null;
     }
 }

@@ -2,6 +2,7 @@ package io.epochlog.runtime.objectstore;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore {
     /** Returns the name of the bucket. */
     String getBucketName();
+
+    /**
+     * Tries each kind of request on objects of its own, and returns why the bucket can never serve as this interface specifies, if that is so. Each of
+     * those requests has its own timeout.
+     */
+    CompletableFuture<Optional<String>> findIncompatibility();
 
     /** Stores the remaining bytes of {@code parts}, which are heap buffers and must not change unless it has succeeded. */
     CompletableFuture<Void> putObject(String key, List<ByteBuffer> parts);

@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -34,6 +36,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -47,6 +50,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final S3Settings settings;
     private final String bucket;
     private final S3Client client;
+    private final String probePrefix = "probes/" + UUID.randomUUID() + "/";
     private final ExecutorService readThreads = startThreads("object-read-", READ_THREAD_COUNT);
     private final ExecutorService writeThreads = startThreads("object-write-", WRITE_THREAD_COUNT);
 
@@ -85,6 +89,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public String getBucketName() {
         return bucket;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findIncompatibility() {
+        return new BucketProbe(this, probePrefix).findIncompatibility();
     }
 
     @Override
@@ -151,21 +160,24 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> deleteObjects(List<String> keys) {
+        return sendDeletion(keys, /* quiet= */ true).thenAccept(_ -> {});
+    }
+
+    /** Unless it is {@code quiet}, the response describes each deleted key. */
+    CompletableFuture<DeleteObjectsResponse> sendDeletion(List<String> keys, boolean quiet) {
         List<ObjectIdentifier> identifiers = keys.stream()
                 .map(key -> ObjectIdentifier.builder().key(key).build())
                 .toList();
         return submitRequest(writeThreads, "DELETE of key=" + keys.getFirst(), () -> {
-                    for (S3Error error : client.deleteObjects(request -> request.bucket(bucket)
-                                    .delete(deletion ->
-                                            deletion.objects(identifiers).quiet(true)))
-                            .errors()) {
-                        if (!"NoSuchKey".equals(error.code())) {
-                            throw new ObjectStoreException("key=" + error.key() + " got errorCode=" + error.code());
-                        }
-                    }
-                    return keys;
-                })
-                .thenAccept(_ -> {});
+            DeleteObjectsResponse response = client.deleteObjects(request -> request.bucket(bucket)
+                    .delete(deletion -> deletion.objects(identifiers).quiet(quiet)));
+            for (S3Error error : response.errors()) {
+                if (!"NoSuchKey".equals(error.code())) {
+                    throw new ObjectStoreException("key=" + error.key() + " got errorCode=" + error.code());
+                }
+            }
+            return response;
+        });
     }
 
     @Override

@@ -67,6 +67,15 @@ class S3ObjectStoreTest {
     }
 
     @Test
+    void garagePassesProbeThatLeavesNoObject() {
+        try (S3ObjectStore store =
+                openStore(GarageServer.BUCKET, GarageServer.REGION, garage.getEndpoint(), GarageServer.SECRET_KEY)) {
+            assertThat(store.findIncompatibility().join()).isEmpty();
+            assertThat(store.listKeys("probes/", "", 10).join()).isEmpty();
+        }
+    }
+
+    @Test
     void errorNamesWrongBucket() {
         assertListingFails(
                 openStore("other", GarageServer.REGION, garage.getEndpoint(), GarageServer.SECRET_KEY),

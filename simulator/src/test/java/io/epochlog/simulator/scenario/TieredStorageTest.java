@@ -271,4 +271,18 @@ final class TieredStorageTest {
                 .asString()
                 .contains("set object.store.bucket");
     }
+
+    @Test
+    void remoteStorageIsRefusedWithIncompatibleBucket() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.cluster.addObjectStore();
+        TieredScenario tiered = new TieredScenario(scenario);
+        tiered.bucket.setIncompatibility("it has versioning");
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        scenario.recoverBrokers(A, B, C);
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        scenario.runForMs(5_000);
+
+        assertThat(tiered.requestSettings(UPLOADS)).contains("no broker has reached one that passes its check");
+    }
 }
