@@ -6,5 +6,5 @@
 - **Fix:** Each cursor has a `LoadDemand`, which ends with it. A load without a demand is dropped when it reaches the head of the queue, and a block without one can be evicted. A client whose cursors
   end with each request thus keeps its position in the queue.
 - **Result:** 0.1 and 0.2 s, with 24 and 19 MB.
-- **Test:** `OpenBucketStallsTest.exitedConsumerDoesNotDelayOtherReads`, `ObjectCacheTest`.
-- **Open:** A slow consumer that stays connected still queues a load for each partition.
+- **Test:** `BucketReadTest.exitedConsumerDoesNotDelayOtherReads`, `ObjectCacheTest`.
+- **See also:** [a slow consumer that stays connected](bug-slow-replay-downloads-repeatedly.md).

@@ -1,6 +1,7 @@
 package io.epochlog.metadata;
 
 import io.epochlog.runtime.codec.Since;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param abortMarkerOffsets by producer ID, the aborted transactions that have uploaded records and a marker from {@code endOffset} on
  * @param rootEndOffset S19: 0, or the end of the root if the pointer is <i>limited</i> to a prefix of it. A limited pointer only serves dropped
  *     records: it is never durable, and lacks {@code abortMarkerOffsets} and a state
+ * @param timestampBounds S13: a few, in offset order; they spare lookups among local records the bucket
  */
 public record RemotePointer(
         long attemptId,
@@ -24,9 +26,14 @@ public record RemotePointer(
         int lastEpoch,
         long maxTimestampMs,
         Map<Long, Long> abortMarkerOffsets,
-        @Since(5) long rootEndOffset) {
+        @Since(5) long rootEndOffset,
+        @Since(5) List<TimestampBound> timestampBounds) {
     /** The pointer of a partition that has uploaded nothing. It names no root. */
-    public static final RemotePointer NONE = new RemotePointer(0, 0, 0, 0, 0, 0, -1, Long.MIN_VALUE, Map.of(), 0);
+    public static final RemotePointer NONE =
+            new RemotePointer(0, 0, 0, 0, 0, 0, -1, Long.MIN_VALUE, Map.of(), 0, List.of());
+
+    /** No uploaded record below {@code endOffset} has a timestamp above {@code maxTimestampMs}. */
+    public record TimestampBound(long endOffset, long maxTimestampMs) {}
 
     /** Returns the leader epoch in an {@code attemptId}. */
     public static int extractEpoch(long attemptId) {
@@ -54,7 +61,32 @@ public record RemotePointer(
                 newLastEpoch,
                 maxTimestampMs,
                 Map.of(),
-                getRootEndOffset());
+                getRootEndOffset(),
+                List.of());
+    }
+
+    public RemotePointer withTimestampBounds(List<TimestampBound> bounds) {
+        return new RemotePointer(
+                attemptId,
+                nonce,
+                rootLength,
+                rootChecksum,
+                startOffset,
+                endOffset,
+                lastEpoch,
+                maxTimestampMs,
+                abortMarkerOffsets,
+                rootEndOffset,
+                bounds);
+    }
+
+    /** Returns an upper bound of the timestamps of the uploaded records below {@code offset}. */
+    public long findMaxTimestampMsBelow(long offset) {
+        return timestampBounds.stream()
+                .filter(bound -> bound.endOffset() >= offset)
+                .mapToLong(TimestampBound::maxTimestampMs)
+                .findFirst()
+                .orElse(maxTimestampMs);
     }
 
     public boolean isEmpty() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the blocks of one leadership by offset. A Fetch takes a block only if its lookup completes at once. Other readers can evict the index pages
@@ -24,10 +25,19 @@ final class BlockLocations {
         this.objects = objects;
     }
 
-    CompletableFuture<IndexEntry> findBlock(RemotePointer pointer, long offset) {
+    /** Returns null unless the block is loaded or loading. */
+    @Nullable
+    IndexEntry findCachedBlock(long offset) {
         Map.Entry<Long, IndexEntry> known = blocksByStartOffset.floorEntry(offset);
-        if (known != null && offset < known.getValue().endOffset() && objects.isCached(known.getValue())) {
-            return completedFuture(known.getValue());
+        return known != null && offset < known.getValue().endOffset() && objects.isCached(known.getValue())
+                ? known.getValue()
+                : null;
+    }
+
+    CompletableFuture<IndexEntry> findBlock(RemotePointer pointer, long offset) {
+        IndexEntry cached = findCachedBlock(offset);
+        if (cached != null) {
+            return completedFuture(cached);
         }
         return objects.loadRoot(pointer)
                 .thenCompose(root -> objects.findEntry(root.entries(), offset, IndexEntry.BLOCK_LEVEL))

@@ -113,11 +113,16 @@ final class ObjectCache<T> {
         }
     }
 
+    /** A block that a slow reader still needs goes last, so that a fast one does not make it load the block again. */
     private boolean tryEvictTo(long maxBytes) {
         long nowMs = loop.getMonotonicMs();
+        return tryEvictTo(maxBytes, Long.MIN_VALUE) || tryEvictTo(maxBytes, nowMs);
+    }
+
+    private boolean tryEvictTo(long maxBytes, long maxEvictionMs) {
         for (Iterator<Entry> iterator = entries.values().iterator(); usedBytes > maxBytes && iterator.hasNext(); ) {
             Entry entry = iterator.next();
-            if (entry.evictionMs <= nowMs || (entry.value.isDone() && !entry.hasDemand())) {
+            if (entry.evictionMs <= maxEvictionMs || (entry.value.isDone() && !entry.hasDemand())) {
                 iterator.remove();
                 usedBytes -= entry.key.range().length();
             }

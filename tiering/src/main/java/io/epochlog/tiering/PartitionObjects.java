@@ -57,6 +57,7 @@ final class PartitionObjects {
                         length,
                         target != null && length <= target.length ? target : null))
                 .thenApply(bytes -> {
+                    context.lastReadMs = context.loop.getMonotonicMs();
                     if (bytes.remaining() != length) {
                         throw new ChecksumException("key=" + prefix + first.name() + " is too short");
                     }

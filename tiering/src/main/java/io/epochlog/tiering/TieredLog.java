@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link RemoteLog} of one leadership. It only reads; {@link Uploader} and {@link LogMaintenance} change the bucket. */
 final class TieredLog implements RemoteLog {
-    private static final int PREFETCH_BLOCK_COUNT = 8;
+    private static final int MAX_PREFETCH_BLOCK_COUNT = 8;
     private static final long LOOKUP_TIMEOUT_MS = 3_000;
 
     private final TieringContext context;
@@ -37,6 +37,7 @@ final class TieredLog implements RemoteLog {
     private final PartitionObjects objects;
     private final BlockLocations locations;
     private final BlockReader reader;
+    private final TimestampLookups lookups;
 
     /** Only a forced election or a restore leaves such transactions, so none is added during a leadership. */
     private final Map<TransactionRange, CompletableFuture<Boolean>> recordSearches = new HashMap<>();
@@ -52,6 +53,7 @@ final class TieredLog implements RemoteLog {
         this.leader = leader;
         this.objects = objects;
         locations = new BlockLocations(objects);
+        lookups = new TimestampLookups(context, objects);
         // A local start above the deleted offset does not show that this replica has applied, and so awaited, the
         // deletion (R16).
         deletionStable = leader.getDeletedOffset() == 0 || getPointer().isEmpty();
@@ -89,6 +91,27 @@ final class TieredLog implements RemoteLog {
     }
 
     @Override
+    public int findCachedBlockBytes(long offset) {
+        IndexEntry block = locations.findCachedBlock(offset);
+        return block == null ? 0 : block.range().length();
+    }
+
+    @Override
+    public long getCacheBytes() {
+        return context.settings.cacheBytes();
+    }
+
+    /** S19: a limited pointer only serves dropped records. */
+    @Override
+    public @Nullable Block pollUploadedCopy(long offset) {
+        return getPointer().containsOffset(offset) && !getPointer().isLimited()
+                ? loadBlock(offset, ObjectCache.PERMANENT_DEMAND)
+                        .exceptionally(_ -> null)
+                        .getNow(null)
+                : null;
+    }
+
+    @Override
     public void extendLookup(
             long timestampMs, long localStartOffset, TimestampLookup localResult, Consumer<TimestampLookup> callback) {
         TimestampLookup interrupted = new TimestampLookup.Interrupted();
@@ -97,19 +120,17 @@ final class TieredLog implements RemoteLog {
                 || !deletionStable
                 || !coversOffsetsBelow(localStartOffset)) {
             callback.accept(interrupted);
-        } else if (localStartOffset <= startOffset || getPointer().maxTimestampMs() < timestampMs) {
+        } else if (localStartOffset <= startOffset
+                || isAboveDroppedTimestamps(timestampMs, localStartOffset, localResult)) {
             callback.accept(localResult);
         } else {
-            RemoteTimestampSearch search = new RemoteTimestampSearch(context, objects, startOffset, localStartOffset);
             long maxValidMs =
                     timestampMs <= leader.getMaxValidTimestampMs() ? leader.getMaxValidTimestampMs() : Long.MAX_VALUE;
-            CompletableFuture<TimestampLookup> lookup = objects.loadRoot(getPointer())
-                    .thenCompose(root -> timestampMs == TimestampLookup.MAX_TIMESTAMP
-                            ? search.findLargest(root.entries(), localResult)
-                            : search.findFirst(root.entries(), timestampMs, maxValidMs, localResult));
             context.handleResult(
-                    lookup.applyToEither(
-                            context.awaitDelay(LOOKUP_TIMEOUT_MS).thenApply(_ -> interrupted), result -> result),
+                    lookups.findRecord(
+                            getPointer(),
+                            new TimestampLookups.Query(timestampMs, startOffset, localStartOffset, localResult),
+                            maxValidMs),
                     "search partition=" + leader.getPartitionId() + " for timestampMs=" + timestampMs,
                     result -> callback.accept(
                             result == null
@@ -121,6 +142,14 @@ final class TieredLog implements RemoteLog {
                                     ? interrupted
                                     : result));
         }
+    }
+
+    private boolean isAboveDroppedTimestamps(long timestampMs, long localStartOffset, TimestampLookup localResult) {
+        long minTimestampMs =
+                timestampMs == TimestampLookup.MAX_TIMESTAMP && localResult instanceof TimestampLookup.Found largest
+                        ? largest.timestampMs()
+                        : timestampMs;
+        return getPointer().findMaxTimestampMsBelow(localStartOffset) < minTimestampMs;
     }
 
     /** Only the local log knows whether the transaction of a stored batch is still open. */
@@ -242,7 +271,7 @@ final class TieredLog implements RemoteLog {
         if (reachedEnd) {
             context.blocks.markConsumed(objects.createKey(block.range()));
         }
-        prefetchBlocks(block.endOffset(), PREFETCH_BLOCK_COUNT, demand);
+        prefetchBlocks(block.endOffset(), Math.min(MAX_PREFETCH_BLOCK_COUNT, demand.getPrefetchBlockCount()), demand);
     }
 
     /** S14: the blocks load in parallel. */

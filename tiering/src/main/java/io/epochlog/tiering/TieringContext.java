@@ -46,6 +46,9 @@ final class TieringContext {
     final ObjectCache<ByteBuffer> blocks;
     final BucketClaims claims;
 
+    /** When the bucket last answered a read of this shard, in monotonic time. */
+    long lastReadMs = Long.MIN_VALUE;
+
     private final FailureGuard failureGuard;
     private final @Nullable ObjectStore store;
     private @Nullable EventLoop workerLoop;

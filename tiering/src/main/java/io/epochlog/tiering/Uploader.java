@@ -134,8 +134,21 @@ final class Uploader {
         ObjectWriter writer = new ObjectWriter(objects, new AttemptId(lastAttemptNumber, nonce));
         return rootFactory
                 .apply(new IndexEditor(objects, writer, context.settings.pageEntryCount()))
-                .thenCompose(writer::writeRoot)
+                .thenCompose(root -> writer.writeRoot(root).thenCompose(pointer -> addTimestampBounds(pointer, root)))
                 .thenCompose(pointer -> verifyAndCommit(writer, parent, pointer));
+    }
+
+    /** They take space in the metadata, and serve only a partition that drops records. */
+    private CompletableFuture<RemotePointer> addTimestampBounds(RemotePointer pointer, IndexRoot root) {
+        Topic topic =
+                context.controller.getImage().findTopic(leader.getPartitionId().topicId());
+        boolean dropsRecords = log.getLogStartOffset() > root.startOffset()
+                || (topic != null && topic.config().hasLocalRetention());
+        return dropsRecords && context.hasFeatureVersion5()
+                ? new TimestampBounds(objects, log.getLogStartOffset())
+                        .computeBounds(root.entries())
+                        .thenApply(pointer::withTimestampBounds)
+                : completedFuture(pointer);
     }
 
     private CompletableFuture<Void> verifyAndCommit(ObjectWriter writer, RemotePointer parent, RemotePointer pointer) {

@@ -1,6 +1,7 @@
 package io.epochlog.kafka.fetch;
 
 import io.epochlog.kafka.session.MemoryBudget;
+import io.epochlog.replication.api.RemoteLog;
 import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.MemoryAccount;
 import io.epochlog.storage.api.PartitionLog;
@@ -146,13 +147,22 @@ final class ColdReader {
             return;
         }
         log.getCompaction().readRecords(key.offset(), cursor.getEndOffset(log), readBytes, result -> {
-            if (key.readCommitted() && result instanceof ReadResult.Batches read) {
+            if (result == ReadResult.Failure.DAMAGED) {
+                completion.accept(readUploadedCopy(key, cursor.getEndOffset(log), readBytes));
+            } else if (key.readCommitted() && result instanceof ReadResult.Batches read) {
                 log.getTransactions()
                         .findAborts(read.batches(), aborts -> completion.accept(new CompletedRead(result, aborts)));
             } else {
                 completion.accept(new CompletedRead(result, List.of()));
             }
         });
+    }
+
+    /** S14: fails until the block is in memory, so that the other reads do not wait for the bucket. The consumer's retry then finds it. */
+    private static CompletedRead readUploadedCopy(FetchCursor.ReadKey key, long endOffset, int readBytes) {
+        RemoteLog remoteLog = key.replica().getRemoteLog();
+        RemoteLog.Block block = remoteLog == null ? null : remoteLog.pollUploadedCopy(key.offset());
+        return RemoteReader.readRecords(block, key.offset(), endOffset, readBytes, key.readCommitted());
     }
 
     private static void removeDeletedRecords(

@@ -94,6 +94,8 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
 
         RackRouting getRackRouting();
 
+        RemoteWindow getRemoteWindow();
+
         boolean restoresLocalState();
 
         Errors selectRangeError(long fetchOffset, PartitionLeader leader);
@@ -425,6 +427,8 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
             ReadableReplica servingReplica = Objects.requireNonNull(replica);
             remoteReader = new RemoteReader(
                     Objects.requireNonNull(servingReplica.getRemoteLog()),
+                    listener.getRemoteWindow(),
+                    () -> hasRemoteRecords() ? getOffset() : RemoteReader.NONE,
                     () -> listener.handleCommit(this, servingReplica));
         }
         return remoteReader.pollBlock(getOffset());
@@ -438,13 +442,8 @@ final class FetchCursor extends FetchResult implements LeaderListener, Partition
     /** Follows {@link #pollRemoteRecords}. */
     CompletedRead takeRemoteRecords(int limitBytes) {
         RemoteLog.Block block = Objects.requireNonNull(remoteReader).takeBlock(getOffset());
-        if (block == null) {
-            return CompletedRead.FAILED;
-        }
-        ByteBuffer batches =
-                block.readBatches(getOffset(), getRemoteEndOffset(Objects.requireNonNull(replica)), limitBytes);
-        return new CompletedRead(
-                new ReadResult.Batches(batches, List.of()), readCommitted ? block.listAborts(batches) : List.of());
+        long endOffset = getRemoteEndOffset(Objects.requireNonNull(replica));
+        return RemoteReader.readRecords(block, getOffset(), endOffset, limitBytes, readCommitted);
     }
 
     private long getRemoteEndOffset(ReadableReplica servingReplica) {

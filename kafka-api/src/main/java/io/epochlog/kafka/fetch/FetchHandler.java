@@ -26,6 +26,7 @@ public final class FetchHandler implements InPlaceHandler {
     private final BrokerContext context;
     private final CongestionDetector congestionDetector;
     private final ReplayThrottle replayThrottle;
+    private final RemoteWindow.Shard remoteWindows = new RemoteWindow.Shard();
     private final FetchRequestReader stateReader = new FetchRequestReader();
     private final FetchFrame frame = new FetchFrame();
     private final Metrics.Counter responseCounter;
@@ -89,6 +90,10 @@ public final class FetchHandler implements InPlaceHandler {
             consumer.setFetchState(operation);
         }
         operation.startRequest(exchange, stateReader);
+    }
+
+    RemoteWindow.Shard getRemoteWindows() {
+        return remoteWindows;
     }
 
     ReplayThrottle getReplayThrottle() {

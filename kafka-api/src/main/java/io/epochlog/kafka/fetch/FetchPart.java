@@ -31,6 +31,10 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
     private final LongPoll longPoll;
     private final RecordSelector selector;
     private final CompletionBarrier positionChecks = new CompletionBarrier(this::startWait);
+    private final RemoteWindow.Shard remoteWindows;
+
+    /** Null until a cursor reads from the bucket. */
+    private @Nullable RemoteWindow remoteWindow;
 
     private long maxWaitMs;
     private int minBytes;
@@ -58,6 +62,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
         context = owner.getContext();
         this.connection = connection;
         this.listener = listener;
+        remoteWindows = owner.getRemoteWindows();
         cursors = new CursorSet(context, this);
         rackRouting = new RackRouting(context, connection);
         longPoll = new LongPoll(context, listener::handleReady);
@@ -241,6 +246,14 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
     }
 
     @Override
+    public RemoteWindow getRemoteWindow() {
+        if (remoteWindow == null) {
+            remoteWindow = new RemoteWindow(remoteWindows);
+        }
+        return remoteWindow;
+    }
+
+    @Override
     public String getListenerName() {
         return connection.getListener().name();
     }
@@ -270,6 +283,9 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
     private void startWait() {
         checking = false;
         if (!closed) {
+            if (remoteWindow != null) {
+                remoteWindow.admitReaders();
+            }
             longPoll.startWait(
                     cursors.getPendingCursors(),
                     minBytes,

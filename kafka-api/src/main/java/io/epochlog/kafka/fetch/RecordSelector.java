@@ -59,6 +59,7 @@ final class RecordSelector implements Prefetchable {
         }
         boolean readsCompleted = coldReader != null && coldReader.isCompleted();
         boolean hasUncachedRecords = false;
+        boolean remoteRecordsOmitted = false;
         long totalBytes = 0;
         int startIndex = resumeCursor == null ? 0 : Math.max(0, cursors.indexOf(resumeCursor));
         FetchCursor firstOmitted = null;
@@ -73,8 +74,12 @@ final class RecordSelector implements Prefetchable {
             PartitionLog log = cursor.getRecordBytes() > 0 ? null : cursor.findReadableLog();
             if (log == null && !(cursor.isFiltered() && cursor.getRecordBytes() == 0 && cursor.isReadReady())) {
                 if (cursor.getRecordBytes() == 0 && cursor.pollRemoteRecords()) {
-                    cursor.selectRemoteRecords(freeBytes);
+                    // A read to the end of a block releases it for eviction, so none is made for a full response.
+                    if (!remoteRecordsOmitted) {
+                        cursor.selectRemoteRecords(freeBytes);
+                    }
                     if (totalBytes > 0 && cursor.getRecordBytes() > freeBytes) {
+                        remoteRecordsOmitted = true;
                         cursor.clearRecords();
                         firstOmitted = firstOmitted == null ? cursor : firstOmitted;
                     }

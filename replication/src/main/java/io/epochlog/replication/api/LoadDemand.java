@@ -6,6 +6,16 @@ package io.epochlog.replication.api;
  */
 public final class LoadDemand {
     private boolean ended;
+    private int prefetchBlockCount;
+
+    /** Returns how many blocks may be loaded beyond the one that is being read. */
+    public int getPrefetchBlockCount() {
+        return prefetchBlockCount;
+    }
+
+    public void setPrefetchBlockCount(int blockCount) {
+        prefetchBlockCount = blockCount;
+    }
 
     /** Loads that only ended demands wait for do not start, and their futures never complete. */
     public void endDemand() {

@@ -26,9 +26,19 @@ public interface RemoteLog {
     /** Loads the batches around {@code offset}. The result is complete at once if they are in memory. Callers do not retain it. */
     CompletableFuture<Block> loadBlock(long offset, LoadDemand demand);
 
+    /** Returns the size of the block around {@code offset} if it is loaded or loading, and 0 otherwise. */
+    int findCachedBlockBytes(long offset);
+
+    /** Returns the capacity of the cache of blocks, which the logs of a shard share. */
+    long getCacheBytes();
+
+    /** Returns the block around a local {@code offset} if it is in memory. Otherwise it returns null, and loads the block if it is uploaded. */
+    @Nullable
+    Block pollUploadedCopy(long offset);
+
     /**
      * Extends the result of a {@link PartitionLog#findOffsetByTimestamp} that began at {@code localStartOffset} to the earlier records. The
-     * callback runs within a few seconds, possibly inside the call.
+     * callback runs within 20 s, and within a few seconds while the bucket does not answer; possibly inside the call.
      */
     void extendLookup(
             long timestampMs, long localStartOffset, TimestampLookup localResult, Consumer<TimestampLookup> callback);

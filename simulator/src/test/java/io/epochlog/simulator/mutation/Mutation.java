@@ -385,7 +385,7 @@ enum Mutation {
     S19_BUCKET_REPLACES_LOG(
             "P1", Patch.overrideResult("tiering.LeaderPreparation#resolveConflict -> isForcedElectionPending", true)),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(
-            "kafka.fetch.FetchCursor#takeRemoteRecords -> listAborts",
+            "kafka.fetch.RemoteReader#readRecords -> listAborts",
             (code, _) -> code.pop2()
                     .invokestatic(ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true))),
     LINEAGE_IGNORED(

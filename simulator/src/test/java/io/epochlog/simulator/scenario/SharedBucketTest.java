@@ -98,7 +98,7 @@ final class SharedBucketTest {
         startCopy(copy, true);
 
         assertThat(copy.getCluster().getImage().getRemote().getPointer(Scenario.PARTITION_ID))
-                .isEqualTo(tiered.getPointer());
+                .isEqualTo(tiered.getPointer().withTimestampBounds(List.of()));
         KafkaTestClient client = connectCopyLeader(copy);
         scenario.waitUntil(() -> client.fetchRecords(590, -1).startsWith("offsets=[590,"));
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a {@link RemotePointer} names. It repeats the pointer's fields, so that the bucket alone can restore a lost one.
+ * What a {@link RemotePointer} names. It repeats the pointer's fields except its timestamp bounds, so that the bucket alone can restore a lost one.
  *
  * @param entries of any level from {@link IndexEntry#OBJECT_LEVEL} on, in offset order and without a gap; the first can begin below {@code startOffset}
  * @param state S3: the {@link LogSnapshot} as of {@code endOffset}, followed by the parts of its producer file; empty without entries
@@ -42,6 +42,7 @@ public record IndexRoot(
                 lastEpoch,
                 IndexEntry.findMaxTimestampMs(entries),
                 abortMarkerOffsets,
-                0);
+                0,
+                List.of());
     }
 }

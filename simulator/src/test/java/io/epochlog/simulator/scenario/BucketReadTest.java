@@ -13,23 +13,28 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in reads of tiered topics. */
-final class OpenBucketStallsTest {
+/** S13, S14: when reads need the bucket, and how they share it. */
+final class BucketReadTest {
     /** Each partition has one block, and the cache of 64 KiB holds eight. */
     private static final int PARTITION_COUNT = 20;
 
     private static final int BLOCK_VALUE_BYTES = 8_000;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void timeLookupOfLocalRecordNeedsNoBucket() {
         String result = runSetUp(() -> {
             TieredScenario tiered = new TieredScenario(TieredScenario.DROPS);
@@ -50,7 +55,83 @@ final class OpenBucketStallsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void timeLookupsDuringOutageGiveExactResultOrRetriableError() {
+        long[] timestamps = new SplittableRandom(1).longs(1_000, 0, 100).toArray();
+        IntToLongFunction timestampAt = offset -> offset + timestamps[offset];
+        TieredScenario tiered =
+                new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "12000"));
+        tiered.produceBatches(100, timestampAt);
+        tiered.awaitCompleteBucket();
+        tiered.bucket.setStopped(true);
+        tiered.scenario.getNode(A).kill();
+        tiered.scenario.awaitLeader(2, B);
+        tiered.scenario.runForMs(3_000);
+        long localStartOffset = tiered.scenario.getLog(B).getLogStartOffset();
+        assertThat(localStartOffset).isBetween(200L, 800L);
+
+        KafkaTestClient client = tiered.connectLeader();
+        IntStream.iterate(0, timestampMs -> timestampMs < 1_000, timestampMs -> timestampMs + 20)
+                .forEach(timestampMs -> {
+                    int expectedOffset = IntStream.range(0, 1_000)
+                            .filter(offset -> timestampAt.applyAsLong(offset) >= timestampMs)
+                            .findFirst()
+                            .orElseThrow();
+                    assertThat(client.listOffset(timestampMs))
+                            .as("timestampMs=%d", timestampMs)
+                            .isIn("offset=" + expectedOffset, "OFFSET_NOT_AVAILABLE");
+                });
+        assertThat(client.listOffset(0)).isEqualTo("OFFSET_NOT_AVAILABLE");
+        assertThat(client.listOffset(ListOffsetsRequest.MAX_TIMESTAMP)).startsWith("offset=9");
+    }
+
+    @Test
+    void timeLookupWaitsWhileBucketAnswers() {
+        TieredScenario tiered = new TieredScenario(TieredScenario.DROPS);
+        tiered.produceBatches(3);
+        tiered.awaitDrops(A, B, C);
+        tiered.bucket.setResponseDelayMs(2_000);
+        tiered.scenario.getNode(A).kill();
+        tiered.scenario.awaitLeader(2, B);
+        long startMs = tiered.scenario.simulation.getNowMs();
+
+        assertThat(tiered.connectLeader().listOffset(15)).isEqualTo("offset=15");
+        assertThat(tiered.scenario.simulation.getNowMs() - startMs).isGreaterThan(4_000);
+    }
+
+    @Test
+    void repeatedTimeLookupDownloadsNothing() {
+        ClusterScenario scenario = createDroppedPartitions();
+        ListOffsetsRequestData request = new ListOffsetsRequestData()
+                .setReplicaId(-1)
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(Scenario.TOPIC_NAME)
+                        .setPartitions(IntStream.range(0, PARTITION_COUNT)
+                                .mapToObj(index ->
+                                        new ListOffsetsRequestData.ListOffsetsPartition().setPartitionIndex(index))
+                                .toList())));
+        var response = (ListOffsetsResponseData) scenario.connectClient(A).callApi(request, 7);
+        assertThat(response.topics().getFirst().partitions()).allMatch(partition -> partition.offset() == 0);
+        long initialBytes = scenario.cluster.getCount("tiering_read_bytes_total");
+
+        assertThat(scenario.connectClient(A).callApi(request, 7)).isEqualTo(response);
+        assertThat(scenario.cluster.getCount("tiering_read_bytes_total")).isEqualTo(initialBytes);
+    }
+
+    @Test
+    void partitionsThatConsumerNeverAdvancesDoNotStarveOthers() {
+        ClusterScenario scenario = createDroppedPartitions();
+        KafkaTestClient client = scenario.connectClient(A);
+        List<Integer> partitionIndexes = IntStream.range(0, 6).boxed().toList();
+        Set<Integer> readIndexes = new HashSet<>();
+        for (int fetchCount = 0; fetchCount < 1_000; fetchCount++) {
+            readIndexes.addAll(fetchPartitions(scenario, client, partitionIndexes));
+            scenario.runForMs(1);
+        }
+
+        assertThat(readIndexes).containsAll(partitionIndexes);
+    }
+
+    @Test
     void intactUploadReplacesBatchThatIsDamagedOnAllReplicas() {
         String result = runSetUp(() -> {
             TieredScenario tiered = new TieredScenario(TieredScenario.UPLOADS);
@@ -98,7 +179,6 @@ final class OpenBucketStallsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void slowReplayDownloadsEachBlockLessThanTwice() {
         long downloadedBytes = runSetUp(() -> {
             ClusterScenario scenario = createDroppedPartitions();
