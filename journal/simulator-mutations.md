@@ -79,3 +79,9 @@ the campaign that draw the faults it needs (`SeedProfile`); the budget and the c
 | `R11_EXPIRY_WITHOUT_CONFIRMATION` | 72, 822 | 0 in 100, then 2 in 160 | A size limit is removed while the leader receives nothing from the controllers |
 | `R12_SUCCESSOR_STARTS_AT_REPORTED_HIGH_WATERMARK` | 305, 657 | 0 in 100, then 31 in 160 | Three records per batch instead of one, and seeds with at most ten kinds of fault |
 | `R1_DAMAGED_LOG_START_IS_APPLIED` | 316, 391 | 0 in 100, then 2 in 160 | Seeds with at most ten kinds of fault |
+
+## A detection that a fix had made rare
+
+In 0.5.0, `R8_PROVEN_RESTART_HIDES_AN_UNPROVEN_ONE` was first detected by seed 25,891, and after a change of the schedules by none of the 1,000 selected seeds.
+By reading, `UndetectedRollbacks` no longer reached that rule: after a kill of all nodes the proof files expose the snapshots, and after a power loss of all the controllers
+write a rollback marker. It now also reboots the brokers while the controllers are only killed, and seed 1,209 detects the mutation. The budget and the checks are the same.

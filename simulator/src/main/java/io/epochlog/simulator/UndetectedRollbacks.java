@@ -58,7 +58,7 @@ final class UndetectedRollbacks {
                     brokerId, new StoreFaults(cluster).pickAllOrFurtherDisks(simulation.getNode(brokerId))));
             staleBrokerIds.forEach(brokerId -> isolateBroker(brokerId, cluster.getControllerIds()));
         }
-        simulation.scheduleMs(LOST_INTERVAL_MS, this::restoreSnapshots);
+        simulation.scheduleMs(LOST_INTERVAL_MS, () -> restoreSnapshots(restoresControllers));
         // A proven restart must not make up for the unproven one.
         simulation.scheduleMs(DURATION_MS / 2, () -> staleBrokerIds.forEach(this::restartProcess));
         simulation.scheduleMs(DURATION_MS, network::unblockAllLinks);
@@ -77,12 +77,19 @@ final class UndetectedRollbacks {
                         .toList());
     }
 
-    private void restoreSnapshots() {
+    private void restoreSnapshots(boolean restoresControllers) {
         cluster.getTimeline().recordEvent(null, "rolling back the disks of nodes " + diskIndexesByNodeId);
         boolean losesPower = random.nextBoolean();
-        cluster.listNodeIds().stream()
-                .map(simulation::getNode)
-                .forEach(losesPower ? SimulatedNode::losePower : SimulatedNode::kill);
+        // Brokers that reboot without the controllers leave neither a proof file nor a rollback marker as evidence.
+        boolean controllersLosePower = losesPower && (restoresControllers || random.nextInt(4) == 0);
+        for (int nodeId : cluster.listNodeIds()) {
+            SimulatedNode node = simulation.getNode(nodeId);
+            if (cluster.getControllerIds().contains(nodeId) ? controllersLosePower : losesPower) {
+                node.losePower();
+            } else {
+                node.kill();
+            }
+        }
         snapshots.forEach(SimulatedDisk::restoreBlockSnapshot);
         network.unblockAllLinks();
         cluster.getBrokerIds().stream()
