@@ -14,3 +14,8 @@
 - **Test:** `PostponedReviewTest`, `SessionClockTest`.
 - **Cost:** Sessions on that broker expire later by the time for which requests are held.
 - **Open:** One partition's review is still one task. A held request waits for up to all of them. A transactional commit of a changed topic still runs the review at once, because the end of its transaction must not overtake it.
+
+## Regression
+
+An independent tester, a model, stopped two brokers with one JoinGroup of over 20,000 topic names during a postponed review (`large-subscription-stops-coordinator`). The new condition parsed the subscription outside the
+request's exception handling. Any exception there now means that the request waits for the review. **Test:** `PostponedReviewTest.oversizedSubscriptionFailsOnlyItsJoin`.

@@ -9,6 +9,7 @@ import io.epochlog.runtime.FeatureVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -81,6 +82,20 @@ class PostponedReviewTest {
         member.topicNames = List.of("payments");
 
         assertPrecedesReview(member::sendJoin);
+    }
+
+    @Test
+    void oversizedSubscriptionFailsOnlyItsJoin() {
+        ClassicMember member = new ClassicMember(fixture, 9);
+        member.topicNames = IntStream.rangeClosed(0, 20_000)
+                .mapToObj(index -> "topic-" + index)
+                .toList();
+
+        var response = member.sendJoin();
+        fixture.simulation.runForMs(50);
+        resumeCommits();
+
+        assertThat(response).isCompletedWithValueMatching(join -> join.errorCode() == Errors.INVALID_REQUEST.code());
     }
 
     @Test

@@ -130,11 +130,7 @@ public final class CoordinatorPartition implements GroupHost {
         TopicReviews reviews = thread.getTopicReviews();
         if (!reviews.hasCurrentTopics(this) && !request.getTopicCondition().equals(TopicCondition.ALWAYS)) {
             String groupId = request.findGroupId();
-            boolean needsReview = !request.getTopicCondition().acceptsEarlierTopics(topics, thread.getTopics())
-                    || (request.mayChangeSubscription()
-                            && !topics.hasSameExistingTopics(
-                                    thread.getTopics(),
-                                    successorOffsets.getSubscribedNames(Objects.requireNonNull(groupId))));
+            boolean needsReview = needsReview(request);
             if (groupId != null && (needsReview || reviews.isHoldingGroup(this, groupId))) {
                 reviews.holdRequest(this, groupId, () -> runAfterReview(request, onReply, onError));
                 return;
@@ -144,6 +140,23 @@ public final class CoordinatorPartition implements GroupHost {
             }
         }
         executeOperation(request.getOperation(), onReply, onError);
+    }
+
+    /** The condition parses the request. If that fails, the operation itself answers it. */
+    private boolean needsReview(PendingRequest<?> request) {
+        try {
+            return !request.getTopicCondition().acceptsEarlierTopics(topics, thread.getTopics())
+                    || (request.mayChangeSubscription()
+                            && !topics.hasSameExistingTopics(
+                                    thread.getTopics(),
+                                    successorOffsets.getSubscribedNames(
+                                            Objects.requireNonNull(request.findGroupId()))));
+        } catch (ApiException _) {
+            return true;
+        } catch (RuntimeException exception) {
+            reportUnexpectedError(exception);
+            return true;
+        }
     }
 
     private <T> void executeOperation(Operation<T> operation, Consumer<T> onReply, Consumer<ApiError> onError) {
