@@ -67,6 +67,7 @@ public class TestClient extends InProcessConnection {
     public boolean outputStalled;
     public int inPlaceCount;
     public boolean closed;
+    public boolean resetOnClose;
     public boolean readingPaused;
 
     @SuppressWarnings("this-escape") // The session calls only findListener and the like, whose fields are set.
@@ -132,6 +133,11 @@ public class TestClient extends InProcessConnection {
 
     public boolean hasResponse() {
         return !responses.isEmpty();
+    }
+
+    @Override
+    public void enableResetOnClose() {
+        resetOnClose = true;
     }
 
     public boolean isClosed() {

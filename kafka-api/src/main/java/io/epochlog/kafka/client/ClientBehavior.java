@@ -58,6 +58,11 @@ public enum ClientBehavior {
     HANGS_AFTER_DISCONNECT,
     /** In version 1, repeats neither EndTxn nor AddOffsetsToTxn, and leaves its producer epoch after a failed EndTxn. */
     NEVER_REPEATS_END,
+    /**
+     * Can confuse two brokers, and then stall for good, if a FIN ends a Produce request while it waits for Metadata. A reset does not
+     * cause that. Recognized only together with the version of its Produce request.
+     */
+    MAY_STALL_AFTER_FIN,
     /** Sends every open batch while {@code buffer.memory} is exhausted, and obeys {@code throttle_time_ms}. */
     SKIPS_LINGER_WITHOUT_BUFFERS,
     /** Can send a Produce request without batches while it waits for other responses, and takes nothing from its response. */

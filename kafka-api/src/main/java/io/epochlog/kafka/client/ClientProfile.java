@@ -14,6 +14,7 @@ import static io.epochlog.kafka.client.ClientBehavior.LISTS_CONCURRENTLY;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_FAIL_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_KEEP_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_POOL_CONNECTIONS;
+import static io.epochlog.kafka.client.ClientBehavior.MAY_STALL_AFTER_FIN;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PIPELINES_CHANGES;
@@ -119,6 +120,11 @@ public final class ClientProfile {
                                     .negate())
                             .and(client -> !client.resemblesKafkaPython()),
                     NEVER_REPEATS_END),
+            new Rule(
+                    matchName("")
+                            .and(matchClientId("sarama|kafka-python.*|aiokafka-.*").negate())
+                            .and(client -> !client.resemblesKafkaPython() && !client.resemblesAiokafka()),
+                    MAY_STALL_AFTER_FIN),
             // The errors that KafkaJS needs do other clients no harm, so its client ID is irrelevant.
             new Rule(
                     matchName("")
@@ -206,6 +212,11 @@ public final class ClientProfile {
 
     public boolean hasBehavior(ClientBehavior behavior) {
         return behaviors.contains(behavior);
+    }
+
+    /** Returns whether a connection that has carried a Produce request of {@code produceVersion} must end with a reset. */
+    public boolean needsResetOnClose(int produceVersion) {
+        return produceVersion == MAX_KAFKAJS_PRODUCE_VERSION && hasBehavior(MAY_STALL_AFTER_FIN);
     }
 
     public RetryBehavior getRetryBehavior(int produceVersion, int requestTimeoutMs) {

@@ -55,6 +55,9 @@ public interface ClientConnection extends Prefetchable {
     /** Stops or resumes reading. Requests that were already read can still arrive. */
     void setReadingPaused(boolean paused);
 
+    /** Makes the connection end with a TCP reset in place of a FIN, also if the process is killed or frozen. */
+    default void enableResetOnClose() {}
+
     /** Closes the connection after the queued responses. {@link ClientSession#handleClose} follows. */
     void close();
 

@@ -132,7 +132,7 @@ final class ProduceOperation implements ResponseFrame {
         if (context.shards().isSharded()) {
             exchange.getSession().getPlacement().recordProduce();
         }
-        exchange.getSession().recordProduceRequest(exchange.getSizeBytes(), isPremature());
+        exchange.getSession().recordProduceRequest(produceVersion, exchange.getSizeBytes(), isPremature());
         // An editor adds the errors of the topics that the access check has removed from the request.
         if (batchCount == 0
                 && !exchange.hasResponseEditor()

@@ -36,6 +36,7 @@ public abstract class ClientState implements ClientSession {
     /** Exists while the producer may have exhausted its buffers. */
     private @Nullable ProducerPacer pacer;
 
+    private boolean resetOnClose;
     private long connectionId;
     private ClientProfile profile = ClientProfile.UNKNOWN;
     /** When the last answered request started, or when the connection was accepted. */
@@ -84,7 +85,11 @@ public abstract class ClientState implements ClientSession {
     }
 
     /** Takes each Produce request. See {@link ProducerPacer#isPremature}. */
-    public void recordProduceRequest(int sizeBytes, boolean premature) {
+    public void recordProduceRequest(short version, int sizeBytes, boolean premature) {
+        if (!resetOnClose && profile.needsResetOnClose(version)) {
+            resetOnClose = true;
+            connection.enableResetOnClose();
+        }
         EventLoop loop = context.getLoop();
         if (pacer == null
                 && premature

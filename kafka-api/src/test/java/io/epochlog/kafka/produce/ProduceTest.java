@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,6 +56,18 @@ class ProduceTest {
 
         assertThat(client.awaitResponse()).isFalse();
         assertThat(cluster.getCount(1, "kafka_bad_requests_total")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"kafkajs, 7, true", "billing, 7, true", "billing, 8, false", "kafka-python-producer-1, 7, false"})
+    void endsOnlyConnectionsOfKafkaJsProducersWithReset(String clientId, int version, boolean expectedReset) {
+        client.clientId = clientId;
+        client.callApi(new ApiVersionsRequestData(), 2);
+        assertThat(client.resetOnClose).isFalse();
+
+        client.callApi(Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)), version);
+
+        assertThat(client.resetOnClose).isEqualTo(expectedReset);
     }
 
     @Test

@@ -284,6 +284,12 @@ final class ClientSocket implements SocketIo.Listener {
         }
     }
 
+    void enableResetOnClose() {
+        if (!closed) {
+            io.enableResetOnClose();
+        }
+    }
+
     void closeAfterResponses() {
         closing = true;
         if (unsentBytes == 0) {

@@ -156,6 +156,11 @@ final class SessionLink implements ClientConnection {
     }
 
     @Override
+    public void enableResetOnClose() {
+        clientLoop.runOnNetworkLoop(socket::enableResetOnClose);
+    }
+
+    @Override
     public void close() {
         if (closing) {
             return;

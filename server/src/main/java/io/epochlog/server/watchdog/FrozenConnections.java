@@ -12,7 +12,8 @@ import java.util.Objects;
  * broker's own {@code close} keeps its effect.
  *
  * <p>A reset is never retransmitted, so each connection first gets a FIN, which is. The reset follows once the client has
- * acknowledged that. It discards the unread requests, which the client is by then sending to another broker.
+ * acknowledged that. It discards the unread requests, which the client is by then sending to another broker. A socket with
+ * {@code SO_LINGER} of 0 gets only the reset, as it would from {@code close}.
  */
 final class FrozenConnections implements AutoCloseable {
     private final SocketCalls calls = new SocketCalls();
@@ -35,20 +36,24 @@ final class FrozenConnections implements AutoCloseable {
                 "pidfd_getfd", calls.duplicateDescriptor(processDescriptor, descriptors.getFirst())));
     }
 
-    /** Sends a FIN on every connection of the Kafka ports, and returns their number. */
+    /** Ends every connection of the Kafka ports, and returns their number. */
     int disconnectClients() {
+        int resetCount = 0;
         for (int descriptor : listSocketDescriptors()) {
             int socket = calls.duplicateDescriptor(processDescriptor, descriptor);
             if (!kafkaPorts.contains(calls.getLocalPort(socket))) {
                 calls.closeDescriptor(socket);
             } else if (calls.isListening(socket)) {
                 listeners.add(socket);
+            } else if (calls.isResetOnClose(socket)) {
+                calls.resetAndClose(socket);
+                resetCount++;
             } else {
                 calls.shutDownOutput(socket);
                 closingSockets.add(socket);
             }
         }
-        int connectionCount = closingSockets.size();
+        int connectionCount = resetCount + closingSockets.size();
         resetConnections();
         return connectionCount;
     }

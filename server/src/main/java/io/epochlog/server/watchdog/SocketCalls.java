@@ -25,6 +25,7 @@ final class SocketCalls {
     private static final int SYS_PIDFD_GETFD = 438;
     private static final int PR_SET_PTRACER = 0x59616d61;
     private static final int SOL_SOCKET = 1;
+    private static final int SO_LINGER = 13;
     private static final int SO_ACCEPTCONN = 30;
     private static final int SHUT_WR = 1;
     private static final int SHUT_RDWR = 2;
@@ -77,6 +78,12 @@ final class SocketCalls {
     boolean isListening(int socket) {
         callFunction("getsockopt", socket, SOL_SOCKET, SO_ACCEPTCONN, buffer.address(), resetBuffer());
         return buffer.get(JAVA_INT, 0) != 0;
+    }
+
+    /** Returns whether {@code SO_LINGER} is on with a timeout of 0. */
+    boolean isResetOnClose(int socket) {
+        callFunction("getsockopt", socket, SOL_SOCKET, SO_LINGER, buffer.address(), resetBuffer());
+        return buffer.get(JAVA_INT, 0) != 0 && buffer.get(JAVA_INT, Integer.BYTES) == 0;
     }
 
     /** A FIN counts as one byte. */

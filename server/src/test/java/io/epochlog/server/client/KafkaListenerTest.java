@@ -328,6 +328,21 @@ class KafkaListenerTest {
     }
 
     @Test
+    void endsConnectionWithResetOnRequest() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connect();
+        sendRequest(socket, EchoSession.PAUSE);
+        ClientConnection connection = (ClientConnection) takeNext(events);
+
+        runOnLoop(stateLoop, () -> {
+            connection.enableResetOnClose();
+            connection.close();
+        });
+
+        assertThatThrownBy(() -> socket.getInputStream().read()).hasMessage("Connection reset");
+    }
+
+    @Test
     void holdsRequestsWhilePaused() throws Exception {
         startListener(ClientLimits.DEFAULTS);
         Socket socket = connect();

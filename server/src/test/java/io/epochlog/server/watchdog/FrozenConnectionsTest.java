@@ -1,6 +1,7 @@
 package io.epochlog.server.watchdog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.net.Socket;
 import java.util.List;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test's own process stands for the frozen broker. */
@@ -25,6 +28,25 @@ class FrozenConnectionsTest {
 
             assertThat(catchIOException(() -> new Socket(listener.getInetAddress(), listener.getLocalPort()).close()))
                     .isInstanceOf(ConnectException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsFinOnlyIfSocketIsSetToResetOnClose(boolean resetOnClose) throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Socket accepted = listener.accept();
+                FrozenConnections connections = openConnections(listener.getLocalPort())) {
+            accepted.setSoLinger(resetOnClose, 0);
+
+            assertThat(connections.disconnectClients()).isOne();
+
+            if (resetOnClose) {
+                assertThatThrownBy(() -> client.getInputStream().read()).hasMessage("Connection reset");
+            } else {
+                assertThat(client.getInputStream().read()).isEqualTo(-1);
+            }
         }
     }
 
