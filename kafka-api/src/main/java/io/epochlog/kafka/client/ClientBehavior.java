@@ -11,6 +11,8 @@ public enum ClientBehavior {
     ABANDONS_BOOTSTRAP_SERVERS,
     /** Retries every batch that fails with a retriable error. */
     RETRIES_EVERY_BATCH,
+    /** Neither retries nor expires a batch whose retriable error arrives after Metadata has reported its topic as unknown. */
+    HANGS_AFTER_TOPIC_DELETION,
     /** Sends no later batch of a partition while an earlier one waits for its retry. */
     RETRIES_IN_ORDER,
     /** Splits a batch of several records after MESSAGE_TOO_LARGE, and sends the parts. */

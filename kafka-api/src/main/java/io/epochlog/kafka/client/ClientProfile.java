@@ -7,6 +7,7 @@ import static io.epochlog.kafka.client.ClientBehavior.COMMITS_EPOCH_ZERO_BY_DEFA
 import static io.epochlog.kafka.client.ClientBehavior.DISCONNECTS_AFTER_TIMEOUT;
 import static io.epochlog.kafka.client.ClientBehavior.FOLLOWS_COORDINATOR;
 import static io.epochlog.kafka.client.ClientBehavior.HANGS_AFTER_DISCONNECT;
+import static io.epochlog.kafka.client.ClientBehavior.HANGS_AFTER_TOPIC_DELETION;
 import static io.epochlog.kafka.client.ClientBehavior.IGNORES_LISTING_ERRORS;
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_ERRORS_OF_LISTING_VERSION_0;
 import static io.epochlog.kafka.client.ClientBehavior.KEEPS_TIMESTAMPS;
@@ -62,6 +63,7 @@ public final class ClientProfile {
                     matchName(".*rdkafka.*|confluent-kafka.*")
                             .or(client -> client.software().version().contains("rdkafka")),
                     RETRIES_EVERY_BATCH,
+                    HANGS_AFTER_TOPIC_DELETION,
                     RETRIES_IN_ORDER,
                     DISCONNECTS_AFTER_TIMEOUT,
                     LISTS_CONCURRENTLY),

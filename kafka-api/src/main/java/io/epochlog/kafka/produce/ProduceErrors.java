@@ -18,6 +18,10 @@ public final class ProduceErrors {
 
     static final ApiError DELETED_TOPIC = new ApiError(Errors.UNKNOWN_TOPIC_ID, "the topic was deleted");
 
+    /** No client retries it. */
+    static final ApiError DELETED_TOPIC_OF_TRANSACTION =
+            new ApiError(Errors.INVALID_TOPIC_EXCEPTION, "the topic was deleted; abort the transaction");
+
     static final ApiError FOREIGN_PRODUCER_ID = new ApiError(
             Errors.INVALID_PRODUCER_ID_MAPPING,
             "the producer ID was issued to another principal; create a new producer");

@@ -283,6 +283,10 @@ final class ProduceOperation implements ResponseFrame {
             } else if (entry == null) {
                 boolean deleted = context.getImage().isDeletedForClients(topicKey.getId());
                 setError(deleted ? ProduceErrors.DELETED_TOPIC : ApiError.UNKNOWN_PRODUCE_PARTITION);
+                ProducerIdentity producer = transactionalId == null ? null : TransactionalBatch.findProducer(batch);
+                if (producer != null) {
+                    failBatchIfTopicIsDeleted(producer);
+                }
             } else {
                 appendBatch(entry, batch);
             }
@@ -458,10 +462,32 @@ final class ProduceOperation implements ResponseFrame {
                 // In protocol version 1, a batch outside the transaction can be a delayed one, which the coordinator
                 // has judged.
                 if (transactional && (epochPerTransaction || status != AppendResult.Status.NO_TRANSACTION)) {
-                    reportFinalError(new ProducerIdentity(producerId, producerEpoch));
+                    ProducerIdentity producer = new ProducerIdentity(producerId, producerEpoch);
+                    reportFinalError(producer);
+                    failBatchIfTopicIsDeleted(producer);
                 }
             }
             completePart();
+        }
+
+        /**
+         * Makes the retriable error of a transactional batch final if a refreshed image lacks its topic, which is also when Metadata
+         * reports it as unknown. Outside a transaction, a final error would make the client renumber its retries for other topics.
+         */
+        private void failBatchIfTopicIsDeleted(ProducerIdentity producer) {
+            if (!profile.hasBehavior(ClientBehavior.HANGS_AFTER_TOPIC_DELETION)
+                    || !(Errors.forCode(errorCode).exception() instanceof RetriableException)
+                    || topicKey.findTopic(context.getImage()) != null) {
+                return;
+            }
+            openPartCount++;
+            context.refresher().refreshImageWithTimeout(imageCurrent -> {
+                if (imageCurrent && topicKey.findTopic(context.getImage()) == null) {
+                    setError(ProduceErrors.DELETED_TOPIC_OF_TRANSACTION);
+                    reportFinalError(producer);
+                }
+                completePart();
+            });
         }
 
         /** Holds a final error until the batch's transaction cannot commit, and replaces it if the coordinator does not answer. */

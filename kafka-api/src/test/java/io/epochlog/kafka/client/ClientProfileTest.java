@@ -37,6 +37,7 @@ final class ClientProfileTest {
         assertThat(listBehaviors(softwareName, softwareVersion))
                 .containsExactly(
                         ClientBehavior.RETRIES_EVERY_BATCH,
+                        ClientBehavior.HANGS_AFTER_TOPIC_DELETION,
                         ClientBehavior.RETRIES_IN_ORDER,
                         ClientBehavior.DISCONNECTS_AFTER_TIMEOUT,
                         ClientBehavior.LISTS_CONCURRENTLY);

@@ -20,6 +20,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -104,6 +105,40 @@ final class TransactionRefusalTest {
 
         assertThat(producer.sendValue(1, OVERSIZED_VALUE).receiveProduceResult())
                 .isEqualTo("NOT_ENOUGH_REPLICAS");
+    }
+
+    /** librdkafka would queue the retry in a partition that it has removed, where nothing sends or expires it. */
+    @ParameterizedTest
+    @CsvSource({"librdkafka, INVALID_TOPIC_EXCEPTION", "apache-kafka-java, NOT_LEADER_OR_FOLLOWER"})
+    void batchForDeletedTopicGetsFinalErrorOnlyFromLibrdkafka(String softwareName, String expectedError) {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "aborted");
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        client.sendSoftwareName(softwareName);
+        assertThat(producer.scenario.connectClient(A).deleteTopic()).isEqualTo("deleted");
+
+        assertThat(producer.resendValue(client, 1, "refused")).isEqualTo(expectedError);
+
+        producer.endTransaction(false);
+        producer.scenario.callController(
+                A, new ControllerRequest.UndeleteTopic(Scenario.TOPIC_ID, Scenario.TOPIC_NAME, new UUID(4, 4)));
+        producer.scenario.runForMs(1_000);
+        writeAfterGap(producer, 2, "charge");
+        producer.endTransaction(true);
+        assertThat(producer.readCommitted(0)).hasSize(1);
+    }
+
+    /** The topic may have been recreated or undeleted. */
+    @Test
+    void batchOfLibrdkafkaStaysRetriableUnlessControllerConfirmsTheDeletion() {
+        TransactionScenario producer = startProducer(1);
+        producer.writeValue(0, "debit");
+        KafkaTestClient client = producer.scenario.connectClient(A);
+        client.sendSoftwareName("librdkafka");
+        assertThat(producer.scenario.connectClient(A).deleteTopic()).isEqualTo("deleted");
+        producer.scenario.partitionNode(A, List.of(B, C));
+
+        assertThat(producer.resendValue(client, 1, "credit")).isEqualTo("NOT_LEADER_OR_FOLLOWER");
     }
 
     @Test
