@@ -86,10 +86,7 @@ public abstract class ClientState implements ClientSession {
 
     /** Takes each Produce request. See {@link ProducerPacer#isPremature}. */
     public void recordProduceRequest(short version, int sizeBytes, boolean premature) {
-        if (!resetOnClose && profile.needsResetOnClose(version)) {
-            resetOnClose = true;
-            connection.enableResetOnClose();
-        }
+        enableResetIfNeeded(profile, version);
         EventLoop loop = context.getLoop();
         if (pacer == null
                 && premature
@@ -106,6 +103,25 @@ public abstract class ClientState implements ClientSession {
                         loop.getWallClockMs())) {
             pacer = null;
         }
+    }
+
+    /** Call before the connection is closed in place of a response. {@code exchange} can be its first request. */
+    void recordRefusedRequest(Exchange exchange, boolean firstRequest) {
+        if (exchange.hasApiKey(ApiKeys.PRODUCE)) {
+            enableResetIfNeeded(firstRequest ? resolveProfile(exchange) : profile, exchange.getVersion());
+        }
+    }
+
+    private void enableResetIfNeeded(ClientProfile producerProfile, short produceVersion) {
+        if (!resetOnClose && producerProfile.needsResetOnClose(produceVersion)) {
+            resetOnClose = true;
+            connection.enableResetOnClose();
+        }
+    }
+
+    private ClientProfile resolveProfile(Exchange firstRequest) {
+        return profile.withFirstRequest(
+                firstRequest.getApiKey(), firstRequest.getCorrelationId(), firstRequest.getClientId());
     }
 
     /** Its small requests are then no sign of a light producer. */
@@ -225,7 +241,7 @@ public abstract class ClientState implements ClientSession {
 
     void recordFirstRequest(Exchange exchange) {
         clientId = exchange.getClientId();
-        profile = profile.withFirstRequest(exchange.getApiKey(), exchange.getCorrelationId(), clientId);
+        profile = resolveProfile(exchange);
         long handshakeMs = connection.getMaxHandshakeMs();
         // A retransmitted request can itself complete the handshake. Clients await the response to ApiVersions.
         if (handshakeMs > 0 && !exchange.hasApiKey(ApiKeys.API_VERSIONS)) {

@@ -375,8 +375,8 @@ public final class Session extends ClientState {
             closeForBadRequest("its first request looks like kafka-python's probe for a broker without ApiVersions");
             return;
         }
-
         if (closed || !registry.isAcceptingRequests(exchange.getClientId())) {
+            recordRefusedRequest(exchange, firstRequest);
             registry.getProbeFilter().recordUnansweredRequest(exchange);
             explainUnavailability(exchange);
             closeConnection();

@@ -26,6 +26,17 @@ class DeposedBrokerTest {
     }
 
     @Test
+    void refusesFirstProduceOfKafkaJsWithReset() {
+        deposeLeaderships(2);
+        TestClient producer = cluster.connectClient(1);
+
+        producer.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(0, 1, 10)), 7);
+
+        assertThat(producer.awaitResponse()).isFalse();
+        assertThat(producer.resetOnClose).isTrue();
+    }
+
+    @Test
     void keepsServingWhileItLeadsAnyPartition() {
         deposeLeaderships(1);
         assertThat(client.closed).isFalse();
