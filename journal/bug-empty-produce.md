@@ -21,4 +21,4 @@ broker 3 with ID 0. Short disconnections between nodes did not trigger it in 20 
 **Tests.** `ProduceTest`, and the scenario above, whose trigger is random.
 
 **What remains.** By its source, the client keeps the wrong ID until that broker leaves Metadata, so its partitions can stall until then. That was not seen to last. With or without the fix,
-12 to 18 of the 48 producers stalled for over 60 s, waiting for a lock of their own. That was not diagnosed further.
+12 to 18 of the 48 producers stalled for over 60 s, waiting for a lock of their own. [The same confusion](bug-kafkajs-stalls-after-fin.md) causes that.

@@ -6,5 +6,9 @@
 - **Failed fix:** 366c8f68 gave the call 0.8 s, and then forwarded nothing to that broker for 5 s. The wait fell from 2.1 to 11.6 s to 0.9 to 1.6 s.
   But a second tester showed (`librdkafka-stalls-after-forwarded-offset-fetch`) that a coordinator's pause of 0.86 s then stopped consumers for good:
   librdkafka does not ask again after a disconnect if its assignment has changed meanwhile. That is worse, so the fix was undone.
-- **Untried:** Answer a connection that has committed offsets with the retriable response instead of a disconnect.
-- **Test:** `OffsetFetchForwardingTest`, expected to fail.
+- **Not built:** `NOT_COORDINATOR` without a disconnect for a connection that has committed offsets. An admin client commits too, and crashes on that error.
+- **Fix:** The client waits at most 2 s, by when a failed coordinator is normally replaced, and not at all while an earlier call is overdue. It then gets `COORDINATOR_LOAD_IN_PROGRESS` with
+  unstable partitions, which it repeats also after an assignment change, and only then the disconnect. The first record came after 2.1 s in four runs, with default and recommended timeouts.
+  The second tester's script passes with pauses of 0.86 and 2.5 s.
+- **Cost:** After an assignment change, the consumer reports one error that is not fatal. A request that it sends between the response and the disconnect is still lost if its assignment changes again in that instant.
+- **Tests:** `OffsetFetchForwardingTest`, `GroupHandlerTest`.

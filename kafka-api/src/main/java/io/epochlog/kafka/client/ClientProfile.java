@@ -124,7 +124,8 @@ public final class ClientProfile {
                     NEVER_REPEATS_END),
             new Rule(
                     matchName("")
-                            .and(matchClientId("sarama|kafka-python.*|aiokafka-.*").negate())
+                            .and(matchClientId("sarama|kafka-python.*|aiokafka-.*")
+                                    .negate())
                             .and(client -> !client.resemblesKafkaPython() && !client.resemblesAiokafka()),
                     MAY_STALL_AFTER_FIN),
             // The errors that KafkaJS needs do other clients no harm, so its client ID is irrelevant.

@@ -136,7 +136,7 @@ final class TransactionRefusalTest {
         KafkaTestClient client = producer.scenario.connectClient(A);
         client.sendSoftwareName("librdkafka");
         assertThat(producer.scenario.connectClient(A).deleteTopic()).isEqualTo("deleted");
-        producer.scenario.partitionNode(A, List.of(B, C));
+        producer.scenario.partitionNode(A, producer.scenario.cluster.getControllerIds());
 
         assertThat(producer.resendValue(client, 1, "credit")).isEqualTo("NOT_LEADER_OR_FOLLOWER");
     }
