@@ -6,3 +6,14 @@
 - **Fix:** `RemoteWindow` limits a connection's unread blocks, prefetched ones included, to a quarter of the cache, and all connections' to half. Other partitions wait in FIFO order. The cache evicts blocks that a reader still needs last. The script now downloads 401 MB.
 - **Test:** `BucketReadTest.slowReplayDownloadsEachBlockLessThanTwice` and `partitionsThatConsumerNeverAdvancesDoNotStarveOthers`.
 - **Options and remainder:** A longer pin would let one slow consumer fill the cache and stall all others. Freeing space in the window at the first read of a block would let it grow with small fetch sizes, so the window is computed from the positions at each request.
+
+One run each of 300 MB in 150 partitions, with 50 ms for a GET. Figures below 300 MB come from blocks that the previous client left in the cache.
+
+| Client | Before | After |
+|---|---|---|
+| librdkafka | 2.8 s, 300 MB | 2.9 s, 300 MB |
+| Java | 3.7 s, 300 MB | 4.1 s, 263 MB |
+| KafkaJS | 4.0 s, 327 MB | 3.7 s, 252 MB |
+| aiokafka | 2.3 s, 300 MB | 1.6 s, 262 MB |
+| kafka-python | 44.7 s, 1,428 MB | 41.2 s, 248 MB |
+| Six slow librdkafka consumers | 16.2 s, 525 MB | 16.2 s, 284 MB |
