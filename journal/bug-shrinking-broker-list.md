@@ -34,3 +34,5 @@ port range and without a reset. Three more runs ended during topic creation on o
 too, and so does a request for topics with the address, `client.id` and software of such a connection. A request without topics does not: it is how an
 admin client with the same default ID refreshes, and its listings would wait for the failed broker. A broker to which the consumer has sent neither a Fetch nor
 a member's request still cannot tell it from an admin client. The deadlock was not run again.
+
+**Validations.** A connection that has sent OffsetForLeaderEpoch now counts as a consumer's too, since no admin client sends it. That covers a new leader before the first Fetch there. A broker that has got only Metadata remains open.

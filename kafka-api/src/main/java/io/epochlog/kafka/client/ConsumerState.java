@@ -15,6 +15,7 @@ public final class ConsumerState implements Prefetchable {
     private final ReplicaRedirects replicaRedirects = new ReplicaRedirects();
     private long lookupMs = Long.MIN_VALUE;
     private boolean hasFetchedSinceLookup = true;
+    private boolean hasValidatedPosition;
     private @Nullable FetchState fetchState;
 
     /** What the Fetch handler keeps between the requests of a connection. */
@@ -41,6 +42,16 @@ public final class ConsumerState implements Prefetchable {
         boolean followsLookup = !hasFetchedSinceLookup || lookupMs > nowMs - LOOKUP_WINDOW_MS;
         hasFetchedSinceLookup = true;
         return followsLookup;
+    }
+
+    /** Call for each OffsetForLeaderEpoch request. */
+    public void recordValidation() {
+        hasValidatedPosition = true;
+    }
+
+    /** Returns whether the connection has carried a request that no admin client sends. */
+    public boolean isConsumer() {
+        return fetchState != null || hasValidatedPosition;
     }
 
     /** Returns null before the first Fetch request. */

@@ -87,8 +87,9 @@ public final class OffsetLookupHandler {
     }
 
     public void handleOffsetForLeaderEpoch(Exchange exchange, OffsetForLeaderEpochRequestData request) {
-        DivergedPositions divergedPositions =
-                exchange.getSession().getConsumerState().getDivergedPositions();
+        ConsumerState consumer = exchange.getSession().getConsumerState();
+        consumer.recordValidation();
+        DivergedPositions divergedPositions = consumer.getDivergedPositions();
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
         CompletionBarrier barrier = createBarrier(exchange, response);
         for (OffsetForLeaderTopic topic : request.topics()) {

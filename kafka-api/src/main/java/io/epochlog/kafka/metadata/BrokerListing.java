@@ -98,7 +98,7 @@ final class BrokerListing {
     }
 
     private static boolean isDataConnection(Session session) {
-        return session.getConsumerState().getFetchState() != null
+        return session.getConsumerState().isConsumer()
                 || session.getMetadataRequestState().isCoordinatorClient();
     }
 

@@ -211,6 +211,17 @@ class MetadataResponseTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void keepsFailedBrokerForLibrdkafkaConsumerThatHasOnlyValidatedPosition() {
+        Topic topic = cluster.createTopic("events", 1);
+        TestClient consumer = connectClient("librdkafka");
+        consumer.callApi(Requests.createEpochLookup(topic, 0, -1), 2);
+        cluster.controller.setBrokerLive(3, false);
+        cluster.simulation.runForMs(100);
+
+        assertThat(countBrokers(consumer, "events")).isEqualTo(3);
+    }
+
     /** This request equals an admin client's DescribeTopics, which must not get the failed broker. */
     @Test
     @ExpectedToFail(withExceptions = AssertionFailedError.class)
