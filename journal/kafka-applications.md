@@ -55,7 +55,7 @@ show nothing. Kafka's 98 of 119 is from another run, whose options may differ.
 
 | Failure | Cause |
 |---|---|
-| 0011 | Ours, not fixed: a batch with a null key on a compacted topic fails as a whole, without an error for each record |
+| 0011 | Ours, [since changed](bug-keyless-record-not-named.md): a batch with a null key on a compacted topic failed without an error for each record |
 | 0081, 0109, 0115, 0119 | They create ACLs, which need authentication. The later subtests of 0081 did not run |
 | 0184 | Share groups |
 | 0194, 0196 | Quotas; the run had neither those nor `kafka-configs.sh` |

@@ -7,6 +7,7 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
     private static final short FIRST_VERSION_WITH_LOG_START = 5;
     private static final short FIRST_VERSION_WITH_ERROR_MESSAGE = 8;
     private static final short FIRST_VERSION_WITH_LEADERS = 10;
+    private static final int BYTES_PER_RECORD_ERROR = Integer.BYTES + Short.BYTES;
     private static final int CURRENT_LEADER_TAG = 0;
 
     private int throttleTimeMs;
@@ -22,7 +23,10 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
 
     @Override
     int computeMaxVariableBytes(ProduceResult result) {
-        return result.errorMessage == null ? 0 : MAX_BYTES_PER_CHARACTER * result.errorMessage.length();
+        return result.errorMessage == null
+                ? 0
+                : MAX_BYTES_PER_CHARACTER * result.errorMessage.length()
+                        + BYTES_PER_RECORD_ERROR * result.invalidRecordIndexes.length;
     }
 
     @Override
@@ -36,13 +40,26 @@ public final class ProduceResponseWriter extends ResponseWriter<ProduceResult> {
             output.putLong(result.logStartOffset);
         }
         if (version >= FIRST_VERSION_WITH_ERROR_MESSAGE) {
-            writeLength(0); // Errors of single records.
+            writeRecordErrors(result);
             writeString(result.errorMessage, StandardCharsets.UTF_8);
         }
         CurrentLeader leader = findCurrentLeader(result);
         writeTaggedFieldCount(leader == null ? 0 : 1);
         if (leader != null) {
             writeCurrentLeader(CURRENT_LEADER_TAG, leader);
+        }
+    }
+
+    private void writeRecordErrors(ProduceResult result) {
+        if (result.errorMessage == null) {
+            writeLength(0);
+            return;
+        }
+        writeLength(result.invalidRecordIndexes.length);
+        for (int recordIndex : result.invalidRecordIndexes) {
+            output.putInt(recordIndex);
+            writeString(null, StandardCharsets.UTF_8); // The batch's message applies.
+            writeTaggedFieldCount(0);
         }
     }
 

@@ -540,6 +540,9 @@ final class ProduceOperation implements ResponseFrame {
                 refuseBatch(appendedTopic, new ApiError(error.error(), limitViolation));
             } else if (error.error() == Errors.INVALID_RECORD || error.error() == Errors.INVALID_TIMESTAMP) {
                 refuseBatch(appendedTopic, error);
+                if (status == AppendResult.Status.MISSING_KEY) {
+                    invalidRecordIndexes = records.listKeylessIndexes();
+                }
             } else {
                 boolean known = partitionIndex >= 0
                         && partitionIndex < appendedTopic.partitions().size();
@@ -554,6 +557,7 @@ final class ProduceOperation implements ResponseFrame {
             failed = true;
             errorCode = error.getCode();
             errorMessage = error.message();
+            invalidRecordIndexes = NO_INDEXES;
         }
 
         private void refuseBatch(@Nullable Topic targetTopic, ApiError refusal) {

@@ -70,6 +70,31 @@ class ProduceTest {
         assertThat(client.resetOnClose).isEqualTo(expectedReset);
     }
 
+    /** In {@code keyPattern}, k is a record with a key. Without record errors, clients report the batch's error for each record. */
+    @ParameterizedTest
+    @CsvSource({"k-kk-, 8, '[1, 4]'", "--k-, 12, '[0, 1, 3]'", "---, 12, []"})
+    void namesRecordsWithoutKeyInBatchOfCompactedTopic(String keyPattern, int version, String expectedIndexes) {
+        Topic compacted = cluster.createTopic("table", 1, Map.of("cleanup.policy", "compact"));
+        MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                Requests.PRODUCER_ID,
+                (short) 0,
+                0,
+                keyPattern
+                        .chars()
+                        .mapToObj(symbol -> new SimpleRecord(1_000L, symbol == 'k' ? new byte[1] : null, new byte[1]))
+                        .toArray(SimpleRecord[]::new));
+
+        client.sendRequest(Requests.createProduce(compacted, 0, batch), version);
+
+        PartitionProduceResponse response = client.receiveProduceResponse();
+        assertThat(response.errorCode()).isEqualTo(Errors.INVALID_RECORD.code());
+        assertThat(response.recordErrors().stream()
+                        .map(error -> error.batchIndex())
+                        .toList())
+                .hasToString(expectedIndexes);
+    }
+
     @Test
     void answersRequestWithoutBatchesFromKafkaPython() {
         client.clientId = "kafka-python-producer-1";
