@@ -18,5 +18,11 @@
 | Accept a commit that only raises the offset | An abandoned commit of 200 would replace a later, acknowledged rewind to 150, and the group would skip records |
 | Probe whether the client still has B open | kafka-go keeps the connection when a context without a deadline is cancelled, so that proves nothing |
 | Close B as soon as it is stale | The pool does not notice, and the next call fails in the same way |
+| Accept it unless a commit has lowered the offset meanwhile | With 100 stored, an abandoned 200 and an acknowledged 150, nothing was lowered, and the group still skips records |
+| Count the FindCoordinator that precedes each commit, to learn that none is in flight | It goes to any bootstrap server and names no partition, and with several goroutines one is always open |
+| Answer the pooled connections together, after all their commits | The pool is a stack, so a connection at its bottom still idles while others commit |
+| Ask for a retry, or have the client drop the connection after a success | By its source, `Transport` repeats no commit, and keeps every connection that got a response |
+
+The added options come from reading `transport.go`; none was built. Any rule that accepts this commit also accepts the late one. On Kafka and 0.4.0 both succeed.
 
 - **Tests:** `LateRequestScenarioTest.commitOfKafkaGo*`. The one for an idle connection is expected to fail.

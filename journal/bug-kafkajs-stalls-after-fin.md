@@ -12,6 +12,7 @@
 | Before | 1,009 | 2 | Permanent, for one producer |
 | Reset from the first executed Produce | 32 | 0 | 27 s |
 | Also from a refused first Produce | 12 | 0 | 18 s |
+| Kafka, where a pause closes no connection | 0 | 0 | 13 s |
 
 The remaining stalls are the client's exponential backoff, up to 30 s. The earlier 12 to 18 stalled producers did not repeat, so the counts of FINs are the better evidence.
 
