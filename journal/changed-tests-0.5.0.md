@@ -112,3 +112,40 @@ The changed tests of sockets and metrics were run, and the numbers below were me
 
 **Afterwards,** and without a further review: `InputBudgetTest` went with its feature, and the two deleted tests are back. `OfflinePartitionOperator` acts only if every ISR member has lost its log, `UtilizationTargetTest`
 has 100 samples in its earlier rows, `TopicMetadataCacheTest` spans five blocks, and the four expected failures use `runSetUp`. No replication test sets network congestion yet.
+
+## A third independent review
+
+A reader who wrote none of the changes compared the tests of d382861f with those of commit **45f9e4fd**, the last one read. The verdicts are by reading, unless they name a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Promise check: `restore_old_disk` | Accepts the logged error of a restored disk | **WEAKER**: it did so for every node, which hid a false report of a healthy one. Now only for the restored node |
+| `OffsetFetchForwardingTest.brokerWithoutPathToCoordinator…` | Passes with a limit of 2.2 s, where it was expected to fail with 1 s | **WEAKER.** The limit of 1 s prescribed the fix that was undone, but it was the only test of a client that abandons its request after the recommended 1.2 s. A new test requires two disconnects of that client within 3 s, and passes |
+| `TieredStorageFaultTest.followersKeepRecords…` | Loses the last of several objects instead of the first, and asserts more | **WEAKER** coverage: the case that had failed was gone. Both cases now run, and pass |
+| Promise check: the limit of 5 s | Applies in every scenario, with exemptions | Stricter. Those for several brokers, deleted topics and default settings at a cut-off broker match the manual. **That of KafkaJS's consumers is wider**: the manual exempts only a failed coordinator. They are now limited until the first fault, but not in a fault of another node. `flood-java` is exempt also when a broker is killed; the other clients of its scenario are not |
+| Promise check: `undelete` | A hidden topic has its offset | Follows an intended change; the exact value is asserted |
+| `TransactionAttempt` | Accepts a retry after a later batch, if a forced election removed the lower offset and not the higher one | The old check was wrong, since the log has one copy. As strict as can be right: such a transaction must abort, and `TransactionCheckerTest` shows that every other combination fails |
+| `RestoreCheck.checkBothTiers` | Starts after a gap that contains the local start | The old start was wrong: ListOffsets skips that gap too. A gap that hid a record would fail `checkRequiredRecords`, which fetches each by its offset |
+| Mutations `R17_UNDELETION_COUNTS_AS_RECREATION`, `S17_REMOVED_MARKER_IS_ABORTED` | A second patch | As strict: it disables only the new branch, so each mutant equals its earlier one. Both were run and detected. Without the call of R17's first patch alone, two tests of `HiddenTopicOffsetsTest` fail |
+| `RestoredHistoryTest.restoreBeginsAboveGapsOfAbandonedHistory` | Deleted, while it still failed | The old test was wrong: it asked for a gap that would let the position pass, which skips records of a newer backup. Tests assert the refusal above and below the gap's end, and the residual risks list it |
+| `RestoredHistoryTest.consumerSkipsNoRecordOfNewerBackup` | Merges two tests | Stricter: a third history, and a Fetch without an epoch |
+| `ProvenRollback` | Repeats a forced election until that partition starts an epoch, instead of twice | As strict. It acts only on partitions that the rollback left offline, no longer on those that lose a leader later, and an election that never succeeds still fails the progress check |
+| `UndetectedRollbacks` | Usually only the brokers lose power | A further fault. A power loss of all nodes without restored controllers is a quarter as frequent |
+| `HostResolverTest.repeatedAttemptsUseEachAddressOfAName` | Replaced in `TcpPeerNetworkTest` | Stricter: one attempt must pass a refusing and a silent address |
+| `GroupListingTest` | Bounds each task's allocation, instead of detecting a worker | Stricter, with eight times the groups |
+| `DeletedBatchMatchTest`, `TransactionRefusalTest`, `LateRequestScenarioTest`, `HiddenTopicOffsetsTest` | An expected failure passes | As strict: each keeps the unfixed part as an expected failure. `hideTopic` writes the field that the controller writes |
+| `SecureClusterTest`, `SaslTest`, `GroupHandlerTest`, `SharedBucketTest`, `OffsetCommitStallsTest`, `ClientProfileTest` | A password change ends connections; an error precedes a disconnect; a pointer has bounds that the bucket lacks; a start counts as a return | Follow intended changes, which are asserted |
+| `PartialFailureTest`, `PostponedReviewTest`, `UserQuotaTest`, `S3CredentialsTest`, the other former `Open*Test` classes, `SimulatedDisk` | No longer expected to fail; further assertions and faults | Stricter |
+| Scripts `billing-charges-twice-after-undelete-as`, `migration-check-passes-with-uncopied-records`, `transaction-commit-commits-aborted-transaction` | The operator follows the new refusal or step | As strict: their conditions are unchanged. The second also passes if the check never succeeds, which `MirrorMakerTest` excludes |
+| Other tests, fixtures, patches and models | Additions, signatures and extracted set-ups | As strict |
+
+### The changes that had no second reader
+
+| Change | Verdict |
+|---|---|
+| `UnknownOutcomeOperator`, `RegistrationLosses` | Corrected. The operator needs the leader's report, and a forced election of that producer's offsets partition or a gap after the transaction's start. A producer accepts a lost registration only after a later forced election of its own offsets partition |
+| `OfflinePartitionOperator` | Corrected: a pending forced election also needs every ISR member to have lost its log |
+| `UtilizationTargetTest`, `TopicMetadataCacheTest`, `MemoryBudgetTest`, `KafkaListenerTest`, `runSetUp` in four tests | Restored as described |
+| `CongestedLinkTest`, `positionAfterGapsOfAbandonedHistory…` | Further cases; the divergence at offset 0 follows an intended change |
+
+The three items under "Still weaker" are unchanged.

@@ -3,8 +3,10 @@ import bisect, collections, itertools, re
 
 FOLLOWING_ROLES = ("member", "tail")
 MAX_STALL_SECONDS = 5
-# The first two wait by design, for a timer or for their own backlog. The manual exempts KafkaJS's consumers from P5.
-UNLIMITED_CLIENTS = r"protected-pausing|flood-java|read-.*kafkajs"
+# These wait by design, for a timer or for their own backlog.
+UNLIMITED_CLIENTS = r"protected-pausing|flood-java"
+# The manual exempts these after their coordinator's failure. That stall can outlast the following faults and phases.
+KAFKAJS_CONSUMERS = r"read-.*kafkajs"
 
 
 def group_events(events, get_key):
@@ -182,9 +184,12 @@ class Checker:
                     self.violations["P1 acknowledged or read with one replica"].append(event)
 
     def check_stalls(self):
+        exempt_clients = UNLIMITED_CLIENTS
         for fault, stalls in self.measure_stalls().items():
+            if fault.kind == "FAULT":
+                exempt_clients = f"{UNLIMITED_CLIENTS}|{KAFKAJS_CONSUMERS}"
             for client, seconds in stalls.items():
-                if seconds > MAX_STALL_SECONDS and re.fullmatch(fault.client, client) and not re.fullmatch(UNLIMITED_CLIENTS, client):
+                if seconds > MAX_STALL_SECONDS and re.fullmatch(fault.client, client) and not re.fullmatch(exempt_clients, client):
                     self.violations["P5 stall"].append(f"client={client} seconds={seconds:.1f} after [{fault.text}]")
 
     def measure_stalls(self):

@@ -54,6 +54,7 @@ class Node:
         self.kafka_port, self.peer_port, self.metrics_port = (cluster.base_port + 100 * kind + index for kind in range(3))
         self.group_id = self.peer_port
         self.data_directory, self.log_path = cluster.directory / f"data-{node_id}", cluster.directory / f"node-{node_id}.log"
+        self.expected_errors = []
         self.disks = [self.data_directory / f"disk-{disk}" for disk in range(cluster.disk_count if self.is_broker else 1)]
         self.config_path, self.disk_control_path = cluster.directory / f"node-{node_id}.properties", cluster.directory / f"disk-faults-{node_id}"
         self.proof_directory = cluster.proof_directory / str(node_id)

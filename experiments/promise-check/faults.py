@@ -114,7 +114,7 @@ def restore_old_disk(cluster, node, is_last_disk_only=False):
             shutil.rmtree(disk)
             (copy_directory / disk.name).rename(disk)
         shutil.rmtree(copy_directory)
-    cluster.expected_errors.append("the disk was restored, or has lost writes")
+    node.expected_errors.append("the disk was restored, or has lost writes")
     restart_with_changes(cluster, node, "last disk old" if is_last_disk_only else "old disks", restore_files)
 
 

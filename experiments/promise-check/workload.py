@@ -122,5 +122,5 @@ def check_nodes(cluster):
         if node.process.poll() is not None:
             cluster.failures.append(f"node {node.node_id} exited by itself with status={node.process.returncode}")
         lines = re.findall(r"^.* ERROR .*|^\tat .*", node.log_path.read_text(errors="replace"), re.M)
-        if lines := [line for line in lines if not any(text in line for text in cluster.expected_errors)]:
+        if lines := [line for line in lines if not any(text in line for text in cluster.expected_errors + node.expected_errors)]:
             cluster.expect_true(False, f"node {node.node_id} logged line_count={len(lines)} of errors and stack traces, first: {lines[0][:300]}")

@@ -278,7 +278,7 @@ final class KafkaTestClient extends TestClient {
                         response.topics().getFirst().partitions().getFirst().errorCode(), "committed"));
     }
 
-    String fetchGroupOffset() {
+    void sendOffsetFetch() {
         sendRequest(
                 new OffsetFetchRequestData()
                         .setGroupId(GROUP_ID)
@@ -286,6 +286,10 @@ final class KafkaTestClient extends TestClient {
                                 .setName(Scenario.TOPIC_NAME)
                                 .setPartitionIndexes(List.of(0)))),
                 7);
+    }
+
+    String fetchGroupOffset() {
+        sendOffsetFetch();
         return receiveResult(OffsetFetchResponseData.class, response -> {
             if (response.errorCode() != 0) {
                 return Errors.forCode(response.errorCode()).name();

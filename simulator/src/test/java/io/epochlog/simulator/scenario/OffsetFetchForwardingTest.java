@@ -12,6 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** OffsetFetch at a broker that is not the group's coordinator. */
 final class OffsetFetchForwardingTest {
+    private static final long CLIENT_TIMEOUT_MS = 1_200;
+
     private final ClusterScenario scenario = new ClusterScenario();
     private int coordinatorId;
 
@@ -66,6 +68,23 @@ final class OffsetFetchForwardingTest {
         scenario.simulation.getNetwork().unblockAllLinks();
         scenario.runForMs(10_000);
         assertThat(fetchAsLibrdkafka(isolatedId)).isEqualTo("offset=0");
+    }
+
+    /** With the recommended {@code socket.timeout.ms}, the client abandons a request before the broker's own timeout. */
+    @Test
+    void clientThatRepeatsRequestsAfterItsTimeoutIsDisconnectedTwiceWithinThreeSeconds() {
+        int isolatedId = (coordinatorId + 1) % 3;
+        scenario.partitionNode(isolatedId, List.of(coordinatorId, (coordinatorId + 2) % 3));
+        long deadlineMs = scenario.simulation.getNowMs() + 3_000;
+
+        for (int disconnectCount = 0; disconnectCount < 2; ) {
+            KafkaTestClient client = scenario.connectClient(isolatedId);
+            client.sendSoftwareName("librdkafka");
+            client.sendOffsetFetch();
+            disconnectCount += scenario.simulation.tryRunUntil(client::isClosed, CLIENT_TIMEOUT_MS) ? 1 : 0;
+            client.close();
+            assertThat(scenario.simulation.getNowMs()).isLessThan(deadlineMs);
+        }
     }
 
     @Test

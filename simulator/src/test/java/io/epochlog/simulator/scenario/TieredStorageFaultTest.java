@@ -353,8 +353,9 @@ final class TieredStorageFaultTest {
     }
 
     /** The forced leader never had these records, so it does not check their object. */
-    @Test
-    void followersKeepRecordsWhoseObjectForcedLeaderHasNotChecked() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followersKeepRecordsWhoseObjectForcedLeaderHasNotChecked(boolean losesFirstObject) {
         TieredScenario tiered =
                 new TieredScenario(Map.of("remote.storage.enable", "true", "local.retention.bytes", "1000000"));
         ClusterScenario scenario = tiered.scenario;
@@ -364,7 +365,8 @@ final class TieredStorageFaultTest {
         tiered.produceBatches(10);
         tiered.awaitCompleteBucket();
         scenario.checker.getBucketChecker().setSuspended(true);
-        String lostKey = tiered.listKeys(".data").getLast();
+        List<String> keys = tiered.listKeys(".data");
+        String lostKey = losesFirstObject ? keys.getFirst() : keys.getLast();
         long lostOffset = Long.parseLong(lostKey.replaceAll(".*/(\\d+)-[^/]*", "$1"));
         tiered.bucket.getObjects().remove(lostKey);
         scenario.forceElection(2, C, A, B);
@@ -373,7 +375,7 @@ final class TieredStorageFaultTest {
         scenario.recoverBrokers(A, B);
         scenario.runForMs(12_000);
 
-        assertThat(lostOffset).isPositive();
+        assertThat(lostOffset == 0).as("lostOffset=%d is 0", lostOffset).isEqualTo(losesFirstObject);
         assertThat(List.of(A, B)).allMatch(brokerId -> scenario.getLog(brokerId).getLogStartOffset() == lostOffset);
         scenario.getNode(C).kill();
         scenario.waitUntil(() -> scenario.getLeaderId() == A || scenario.getLeaderId() == B);
