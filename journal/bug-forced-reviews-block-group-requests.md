@@ -19,3 +19,6 @@
 
 An independent tester, a model, stopped two brokers with one JoinGroup of over 20,000 topic names during a postponed review (`large-subscription-stops-coordinator`). The new condition parsed the subscription outside the
 request's exception handling. Any exception there now means that the request waits for the review. **Test:** `PostponedReviewTest.oversizedSubscriptionFailsOnlyItsJoin`.
+
+The same tester got successful listings with 6% of the groups just after `topic undelete` (`listing-omits-groups-after-undeletion`): a listing now precedes the review, and groups with only hidden offsets had left the table.
+It now includes the groups whose hidden topic has returned. **Test:** `PostponedReviewTest.listingIncludesGroupsThatPostponedReviewWillRestore`.

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +84,29 @@ class PostponedReviewTest {
         member.topicNames = List.of("payments");
 
         assertPrecedesReview(member::sendJoin);
+    }
+
+    @Test
+    void listingIncludesGroupsThatPostponedReviewWillRestore() {
+        resumeCommits();
+        Uuid gatesId = fixture.createTopic("gates", 1);
+        for (int index = 0; index < GROUP_COUNT; index++) {
+            new OffsetClient(fixture, "other-" + index, "gates", gatesId).commitOffset(3, 0);
+        }
+        fixture.leader.commitsSuspended = true;
+        fixture.hideTopic("gates", FIRST_OFFSET);
+        fixture.simulation.runForMs(50);
+        long reviewCount = countReviews();
+        fixture.undeleteTopic(hiddenTopic, "events");
+
+        CompletableFuture<ListGroupsResponseData> listing = fixture.send(new ListGroupsRequestData(), 5);
+        fixture.simulation.runForMs(50);
+        assertThat(countReviews()).isEqualTo(reviewCount);
+        resumeCommits();
+
+        assertThat(fixture.awaitResponse(listing).groups())
+                .filteredOn(group -> group.groupId().startsWith("group-"))
+                .hasSize(GROUP_COUNT);
     }
 
     @Test

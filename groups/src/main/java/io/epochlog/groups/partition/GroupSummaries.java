@@ -72,7 +72,10 @@ final class GroupSummaries {
         List<Set<String>> sources = new ArrayList<>(List.of(
                 activeGroups.getGroupIds(),
                 coordinatorPartition.getLiveRecords().getGroupIds(),
-                coordinatorPartition.getOffsets().getGroupIds()));
+                coordinatorPartition.getOffsets().getGroupIds(),
+                coordinatorPartition
+                        .getRestorableOffsets()
+                        .listReturningGroupIds(coordinatorPartition.getThread().getTopics())));
         if (coordinatorPartition.getOffsetMemory().refusesNewGroups()) {
             // Only DeleteGroups releases the markers of an expired group, so an operator needs its ID.
             sources.add(coordinatorPartition.getSuccessorOffsets().getGroupIds());

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -112,6 +113,17 @@ public final class RestorableOffsets {
         return !listSavedOffsets(hiddenOffsets, hiddenTopicIds, groupId).isEmpty()
                 || listPendingOffsets(groupId).stream()
                         .anyMatch(pending -> mayBeRestored(TopicCatalog.toKafkaUuid(pending.topicId())));
+    }
+
+    /** Returns the groups with hidden offsets whose topic has returned in {@code nextTopics}, which a postponed review has yet to restore. */
+    Set<String> listReturningGroupIds(TopicCatalog nextTopics) {
+        return selectHiddenOffsets(topicId -> {
+                    Topic topic = nextTopics.findStoredTopic(topicId);
+                    return topic != null && !topic.isHidden();
+                })
+                .stream()
+                .map(saved -> saved.key().groupId())
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether an open transaction can still change the group's deleted offsets. */
