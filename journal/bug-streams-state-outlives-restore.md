@@ -20,3 +20,9 @@ In an earlier release's source, Streams takes a position at or above the end off
 
 **No fix exists** for other applications with local checkpoints and no epoch. Their Fetch equals that of a consumer without state, for which the error is the rejected option above.
 `checkpointOfUnknownApplicationAfterRemovedRecordsIsOutOfRange` is expected to fail.
+
+## Regression
+
+An independent tester, a model, named an ordinary consumer `billing-global-consumer` (`consumer-named-global-skips-records`). It was taken for a global store's, got `OFFSET_OUT_OF_RANGE`, and skipped records.
+Both patterns now need a part that only Kafka Streams generates: a thread's name, or the process ID of the default `client.id`. A global store of an application that sets `client.id` is therefore not told.
+**Test:** `ForcedElectionScenarioTest.applicationWhoseNameResemblesStreamsContinuesAfterGap`.

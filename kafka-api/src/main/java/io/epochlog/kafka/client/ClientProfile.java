@@ -148,8 +148,11 @@ public final class ClientProfile {
                     HANGS_AFTER_DISCONNECT),
             // kafka-python and @platformatic/kafka name themselves only on their first connection.
             new Rule(matchName("").and(matchClientId("sarama").negate()), MAY_KEEP_TIMESTAMPS),
-            // The readers of Kafka Streams' changelogs and global stores.
-            new Rule(matchClientId(".*-(restore|global)-consumer"), RESTORES_LOCAL_STATE),
+            // The readers of Kafka Streams' changelogs and global stores. Only a process ID tells the latter from an
+            // application's name.
+            new Rule(
+                    matchClientId(".*-((StreamThread|StateUpdater)-\\d+-restore|[0-9a-f-]{36}-global)-consumer"),
+                    RESTORES_LOCAL_STATE),
             // A source connector of Kafka Connect. MirrorMaker creates its topics itself, with the source's settings.
             new Rule(matchClientId("connector-producer-(?!MirrorSourceConnector).*"), NEEDS_TOPIC_CREATION),
             new Rule(matchClientId("kafka-python.*"), SENDS_CHANGES_SYNCHRONOUSLY, PROBES_VERSIONS),

@@ -73,7 +73,11 @@ final class ForcedElectionScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"billing-1-StateUpdater-1-restore-consumer", "billing-1-global-consumer"})
+    @ValueSource(
+            strings = {
+                "billing-1-StateUpdater-1-restore-consumer",
+                "billing-0b7f3c52-6a1e-4d0c-9f55-2f6f1d8a9c41-global-consumer"
+            })
     void streamsCheckpointAfterRemovedRecordsIsOutOfRange(String clientId) {
         scenario.forceElection(2, C, A, B);
         scenario.recoverBrokers(A, B);
@@ -88,6 +92,17 @@ final class ForcedElectionScenarioTest {
         assertThat(List.of(3L, GAP_END))
                 .extracting(offset -> client.fetchRecords(offset, -1))
                 .containsOnly(NEW_RECORDS);
+    }
+
+    @Test
+    void applicationWhoseNameResemblesStreamsContinuesAfterGap() {
+        scenario.forceElection(2, C, A, B);
+        scenario.recoverBrokers(A, B);
+        scenario.commitRecords(C, 2);
+        KafkaTestClient client = scenario.connectClient(C);
+        client.clientId = "billing-global-consumer";
+
+        assertThat(client.fetchRecords(4, -1)).isEqualTo(NEW_RECORDS);
     }
 
     @Test
