@@ -9,6 +9,15 @@ although the forced leader had the newer value and the tombstone. Those were ack
 
 **Wrong guess.** That the copy needs no commit. It asked for committed batches, and a forced leader's high watermark stays at 0 until a follower joins, so the first version never ended. The copy now asks by epoch alone.
 
-**Cost.** After a forced election, a compacted partition refuses writes until one follower has copied that range, as after a rebuild. If the range is damaged on every replica, it waits until those records are deleted.
+**Cost.** After a forced election, a compacted partition refuses writes until one follower has copied that range, as after a rebuild.
 
 **Tests.** `CompactionScenarioTest.followerJoinsOnlyAfterCopyingForcedLeadersPrefix`, with `PrefixCopyMutationTest`; 1,200 seeds from 75,500,000 passed.
+
+## Regressions
+
+Another independent tester, a model, found two (`forced-election-in-compacted-topic`).
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| Followers on 0.4.0 never joined | They still ask for committed batches | They join as before, so a mixed cluster keeps the original bug. Only the script shows this |
+| One batch was damaged on every replica, and the partition stayed offline | The copy stopped at it. I had accepted that, but it also blocked all reads and the documented remedy | The copy passes a range that the follower has marked as damaged too (`followersJoinForcedLeaderAlthoughNoReplicaHasOneBatchIntact`) |

@@ -20,3 +20,6 @@ In another run the restore kept an uncommitted tail that the live cluster had re
 
 **Open.** A consumer that stores the offset after its last record, and has read no record from after the backup (`consumerBeforeMarkerDivergesAtTransactionThatTheRestoreAborts`, expected to fail). Partition 0 of the first script shows it.
 OffsetForLeaderEpoch has no isolation level, and a recovery cannot tell a restore from a restart, so its request equals that of those healthy consumers. The same holds after snapshots of running brokers, until the next epoch.
+
+A later tester confirmed that with `BillingConsumer`, for snapshots of running brokers and for replicas that are restored under running controllers and forced to lead (`billing-charges-twice-after-other-restores`).
+Its suggestion, to judge by the position, does not work for OffsetForLeaderEpoch, which carries none.

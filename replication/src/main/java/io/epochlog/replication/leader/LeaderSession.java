@@ -147,6 +147,11 @@ public final class LeaderSession {
         return followerDiskFull;
     }
 
+    /** An earlier release copies only committed batches, so a forced leader cannot wait for that copy before its first commit. */
+    boolean copiesPrefixBeforeCommit() {
+        return connection.getProtocolVersion() >= FeatureVersion.V5;
+    }
+
     /** Returns whether a follower with a full disk can take {@code sizeBytes}. Its credit alone limits backlogs of one read. */
     boolean hasBacklogSpace(long sizeBytes) {
         return connection.getProtocolVersion() < FeatureVersion.V4

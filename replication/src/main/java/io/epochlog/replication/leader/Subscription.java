@@ -141,7 +141,9 @@ final class Subscription extends PrefetchBatch.Target {
     /** Returns false while the follower may still have to copy this log's compacted range, after a forced election. */
     boolean hasLeaderPrefix() {
         int baseEpoch = log.getCompaction().getState().baseEpoch();
-        return baseEpoch == CompactionState.NONE.baseEpoch() || baseEpoch == reportedBaseEpoch;
+        return baseEpoch == CompactionState.NONE.baseEpoch()
+                || baseEpoch == reportedBaseEpoch
+                || !session.copiesPrefixBeforeCommit();
     }
 
     void sendCompactionState() {

@@ -364,6 +364,29 @@ final class CompactionScenarioTest {
         assertThat(readRecords(A)).contains("a=1");
     }
 
+    @Test
+    void followersJoinForcedLeaderAlthoughNoReplicaHasOneBatchIntact() {
+        startCluster(WITHOUT_DELAYS);
+        commitRecords(
+                A,
+                IntStream.range(0, 100)
+                        .mapToObj(index -> index + "=" + "1".repeat(2_000))
+                        .toArray(String[]::new));
+        scenario.runForMs(4_000);
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_000);
+        commitRecords(A, "lost=1");
+        scenario.forceElection(2, C, A, B);
+        for (int brokerId : List.of(A, B, C)) {
+            DamageTest.flipBits(scenario.getNode(brokerId).getDisk(), Scenario.PARTITION_ID, 5, 3);
+        }
+
+        scenario.recoverBrokers(A, B);
+
+        assertThat(scenario.cluster.getCount("storage_damage_detections_total")).isPositive();
+        assertThat(scenario.getHighWatermark(C)).isGreaterThanOrEqualTo(100);
+    }
+
     /** The followers wait to copy the leader's prefix, and the leader must first take several segments of it from them. */
     @Test
     void forcedLeaderRepairsItsPrefixFromFollowersOfEarlierBaseEpoch() throws IOException {

@@ -128,6 +128,15 @@ final class LogRepair {
         }
         if (batches.size() > previousCount) {
             copyNextRange(copy);
+        } else if (batches.isEmpty()
+                && !isCanceled()
+                && damage.ranges.containsOffset(request.range().startOffset())) {
+            // This log lacks those batches too, and the repair of its damage keeps asking for them.
+            nextOffset = Objects.requireNonNull(
+                            damage.ranges.findRangeFrom(request.range().startOffset()))
+                    .endOffset();
+            copy.nextOffset = nextOffset;
+            copyNextRange(copy);
         } else {
             completeRepair(null);
         }
