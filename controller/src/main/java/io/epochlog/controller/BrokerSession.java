@@ -87,6 +87,7 @@ final class BrokerSession {
                 if (identity != null
                         && controller.getCommittedState().getImage().isLive(leader)) {
                     controller.getBalancer().recordCutLink(identity, leader);
+                    controller.getDetector().recordCutLink(identity, leader);
                 }
             }
             case BrokerMessage.ReportLoad(LoadReport report) -> {

@@ -36,6 +36,7 @@ public final class SimulatedNetwork {
     private final Map<Integer, Double> lossRates = new HashMap<>();
     private final Map<Integer, Integer> maxMessageBytes = new HashMap<>();
     private final Map<Link, Long> linkDelaysNanos = new HashMap<>();
+    private final Map<Link, Long> connectDelaysNanos = new HashMap<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
     private long bytesPerSecond = Long.MAX_VALUE;
@@ -55,6 +56,11 @@ public final class SimulatedNetwork {
     /** Adds {@code delayNanos} to each message that {@code sourceId} sends to {@code targetId}. */
     public void setLinkDelayNanos(int sourceId, int targetId, long delayNanos) {
         linkDelaysNanos.put(new Link(sourceId, targetId), delayNanos);
+    }
+
+    /** Adds to the duration of each later TCP connect of {@code sourceId} to {@code targetId}, which ignores link delays. */
+    public void setConnectDelayNanos(int sourceId, int targetId, long delayNanos) {
+        connectDelaysNanos.put(new Link(sourceId, targetId), delayNanos);
     }
 
     /** Limits each direction of each connection, so that a large message delays those behind it. */
@@ -167,7 +173,8 @@ public final class SimulatedNetwork {
         connections.add(client);
         long deadlineMs = simulation.getNowMs() + CONNECT_TIMEOUT_MS;
         simulation.scheduleNanos(
-                drawDelayNanos(), () -> attemptHandshake(client, targetShardIndex, endpoint, service, deadlineMs));
+                drawDelayNanos() + connectDelaysNanos.getOrDefault(new Link(client.getLocalNodeId(), targetId), 0L),
+                () -> attemptHandshake(client, targetShardIndex, endpoint, service, deadlineMs));
         return client;
     }
 

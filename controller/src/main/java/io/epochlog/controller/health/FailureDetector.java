@@ -15,8 +15,10 @@ import io.epochlog.runtime.node.NodeRuntime;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
@@ -35,6 +37,9 @@ public final class FailureDetector {
 
     /** Retransmissions back off exponentially, so the longest delay on a congested link is several times the common one. */
     private static final int CONGESTION_DELAY_FACTOR = 4;
+
+    /** One follower that is cut off reports all its leaders. */
+    private static final int MIN_CUT_OFF_FOLLOWER_COUNT = 2;
 
     private static final int MAX_CONGESTION_TIMEOUTS = 8;
     private static final long MAX_BALANCE_PAUSE_MS = 20_000;
@@ -152,6 +157,7 @@ public final class FailureDetector {
         health.heartbeatCount++;
         health.lastHeardMs = observedMs;
         health.ended = false;
+        health.cutOffFollowerIds.clear();
         health.walStallMs = walStallMs;
         if (mayConfirm(walStallMs)) {
             health.lastConfirmedMs = observedMs;
@@ -235,6 +241,14 @@ public final class FailureDetector {
         }
     }
 
+    /** {@code follower} does not hear {@code leader}. Like an ISR removal, that does not depend on this controller's link. */
+    public void recordCutLink(BrokerIncarnation follower, BrokerIncarnation leader) {
+        Health health = healthByBroker.get(leader.brokerId());
+        if (health != null && health.incarnation == leader.incarnation()) {
+            health.cutOffFollowerIds.add(follower.brokerId());
+        }
+    }
+
     /** Each failure and revival changes all ISRs of the broker, so each further failure within a minute doubles its revival delay. */
     public void recordFailure(BrokerState broker) {
         Health health = findHealth(broker);
@@ -268,7 +282,7 @@ public final class FailureDetector {
                 > settings.sessionTimeoutMs()
                         + Math.max(
                                 graceMs,
-                                isMissedByLeader(health) || !isAffectedByDelay(broker) ? 0 : getCongestionGraceMs())) {
+                                isMissedByPeers(health) || !isAffectedByDelay(broker) ? 0 : getCongestionGraceMs())) {
             return "no heartbeat for " + (observedMs - health.lastHeardMs) + " ms";
         } else if (health.walStallMs > settings.walStallTimeoutMs() + graceMs && !mayAnswerAsLeader(broker)) {
             return "it has been unable to append for " + health.walStallMs + " ms";
@@ -364,8 +378,9 @@ public final class FailureDetector {
         return congestion.isAffected(broker.identity().brokerId());
     }
 
-    private static boolean isMissedByLeader(Health health) {
-        return health.lastIsrRemovalMs > health.lastHeardMs;
+    private static boolean isMissedByPeers(Health health) {
+        return health.lastIsrRemovalMs > health.lastHeardMs
+                || health.cutOffFollowerIds.size() >= MIN_CUT_OFF_FOLLOWER_COUNT;
     }
 
     private boolean isFailing(Health health) {
@@ -421,6 +436,10 @@ public final class FailureDetector {
         private final Map<Integer, WalPosition> walPositions = new TreeMap<>();
         private final BitSet fullShards = new BitSet();
         private final RecentPeak delayBaseline = CongestionMonitor.createBaseline();
+
+        /** The followers that have reported a cut link since the last heartbeat. */
+        private final Set<Integer> cutOffFollowerIds = new HashSet<>();
+
         private long lastHeardMs;
         private long lastConfirmedMs;
         private long healthySinceMs;

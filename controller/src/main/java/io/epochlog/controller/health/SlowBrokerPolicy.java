@@ -132,7 +132,29 @@ public final class SlowBrokerPolicy {
                         .forEach(follower -> votes.merge(follower, new Votes(0, 1), Votes::addVotes));
             }
         });
+        acceptSoleVote(image, votes);
         return votes;
+    }
+
+    /**
+     * While a shedding broker leaves only two leaders, each can get one vote. A bad link makes them report each other, so one vote
+     * suffices if only one of them has any.
+     */
+    private static void acceptSoleVote(MetadataImage image, Map<BrokerIncarnation, Votes> votes) {
+        List<BrokerIncarnation> leaders = image.getBrokers().stream()
+                .filter(broker -> broker.live() && !broker.shedding())
+                .map(BrokerState::identity)
+                .toList();
+        if (leaders.size() != 2
+                || image.getBrokers().stream().noneMatch(broker -> broker.live() && broker.shedding())) {
+            return;
+        }
+        List<BrokerIncarnation> reported = leaders.stream()
+                .filter(broker -> votes.getOrDefault(broker, Votes.NONE).slowCount() > 0)
+                .toList();
+        if (reported.size() == 1) {
+            votes.computeIfPresent(reported.getFirst(), (_, sole) -> new Votes(sole.slowCount(), sole.totalCount(), 1));
+        }
     }
 
     private void markBroker(WriteBatch batch, BrokerState broker, Votes votes, long nowMs) {
@@ -163,15 +185,19 @@ public final class SlowBrokerPolicy {
 
     private record ReceivedReport(FollowerReport report, long timeMs) {}
 
-    private record Votes(int slowCount, int totalCount) {
+    private record Votes(int slowCount, int totalCount, int minSlowCount) {
         static final Votes NONE = new Votes(0, 0);
+
+        Votes(int slowCount, int totalCount) {
+            this(slowCount, totalCount, MIN_SLOW_VOTE_COUNT);
+        }
 
         Votes addVotes(Votes other) {
             return new Votes(slowCount + other.slowCount, totalCount + other.totalCount);
         }
 
         boolean justifiesMark() {
-            return slowCount >= MIN_SLOW_VOTE_COUNT && 2 * slowCount > totalCount;
+            return slowCount >= minSlowCount && 2 * slowCount > totalCount;
         }
 
         boolean justifiesKeepingMark() {

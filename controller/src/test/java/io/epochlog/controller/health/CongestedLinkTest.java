@@ -57,6 +57,22 @@ class CongestedLinkTest {
     }
 
     @Test
+    void oneFollowerWithCutLinksFailsNoLateBroker() {
+        delayLinks(600);
+        TestCluster.CONTROLLER_IDS.forEach(controllerId -> network.partition(3, controllerId));
+        for (int reportIndex = 0; reportIndex < 3; reportIndex++) {
+            cluster.getBroker(1)
+                    .client
+                    .reportCutLink(cluster.getImage().findBroker(3).identity());
+            cluster.runForMs(600);
+        }
+        network.unblockAllLinks();
+        cluster.runForMs(1_500);
+
+        assertThat(cluster.getControllerCount(FAILURES)).isZero();
+    }
+
+    @Test
     void lateMinorityDoesNotDelayTheFailureOfAnotherBroker() {
         delayLinks(600, List.of(5, 6));
         cluster.getBroker(3).node.pause();

@@ -38,7 +38,7 @@ public final class ReadLeases {
         List<BrokerState> brokers = new ArrayList<>();
         for (Subscription subscription : leader.listSubscriptions()) {
             BrokerState broker = findEligibleFollower(subscription, image);
-            if (broker != null && broker.profile().rack().equals(rack)) {
+            if (broker != null && !broker.shedding() && broker.profile().rack().equals(rack)) {
                 brokers.add(broker);
             }
         }

@@ -1,6 +1,8 @@
 package io.epochlog.simulator.scenario;
 
 import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.controller.common.ControllerSettings;
@@ -110,6 +112,66 @@ final class ClientLoadTest {
         assertThat(scenario.getImage().listSlowBrokerIds()).isEmpty();
     }
 
+    @Test
+    void slowFollowerIsMarkedWhileOnlyOneOtherBrokerLeads() {
+        ClusterScenario scenario = createThreeBrokersWithFullBrokerA();
+
+        runLoad(scenario, () -> scenario.getNode(B).stallLoops("wal", 145));
+
+        assertThat(scenario.getImage().listSlowBrokerIds()).containsExactly(B);
+    }
+
+    @Test
+    void slowLinkBetweenTheOnlyTwoLeadersMarksNeither() {
+        ClusterScenario scenario = createThreeBrokersWithFullBrokerA();
+        scenario.simulation.getNetwork().setLinkDelayNanos(B, C, 100_000_000);
+
+        runLoad(scenario, () -> {});
+
+        assertThat(scenario.cluster.getCount("controller_broker_demotions_total"))
+                .isZero();
+    }
+
+    @Test
+    void leaderRedirectsNoConsumerToSheddingFollower() {
+        ClusterScenario scenario = createThreeBrokersWithFullBrokerA();
+        int leaderId = scenario.getLeaderId();
+        scenario.commitRecords(leaderId, 1);
+        int otherId = leaderId == B ? C : B;
+
+        assertThat(fetchFromRack(scenario, leaderId, otherId)).isEqualTo("replica=" + otherId);
+        assertThat(fetchFromRack(scenario, leaderId, A)).isEqualTo("offsets=[0]");
+        assertThat(fetchFromRack(scenario, A, A))
+                .as("a consumer that is connected already")
+                .isEqualTo("offsets=[0]");
+    }
+
+    private static String fetchFromRack(ClusterScenario scenario, int brokerId, int neighborId) {
+        KafkaTestClient consumer = scenario.connectClient(brokerId);
+        consumer.rack = NodeSettings.getRack(neighborId);
+        consumer.sendSoftwareName("apache-kafka-java");
+        return consumer.fetchRecords(0, -1, scenario.getState().epoch());
+    }
+
+    /** For 15 s, writes to partitions 1 and 2, which B and C lead, and runs {@code fault} every 150 ms. */
+    private static void runLoad(ClusterScenario scenario, Runnable fault) {
+        for (int step = 0; step < 100; step++) {
+            fault.run();
+            for (int brokerId : List.of(B, C)) {
+                scenario.connectClient(brokerId)
+                        .sendProduce(brokerId, KafkaTestClient.createBatch(2_000 + 2 * step + brokerId, 0, 1));
+            }
+            scenario.runForMs(150);
+        }
+    }
+
+    private static ClusterScenario createThreeBrokersWithFullBrokerA() {
+        ClusterScenario scenario = createScenario(1, 3, createSettings().withRacks(true));
+        acceptAtLimit(scenario, 15);
+        assertThat(countLedPartitions(scenario, A)).isZero();
+        return scenario;
+    }
+
     /** Does once a second what the listener does for a new connection at its limit. */
     private static void acceptAtLimit(ClusterScenario scenario, int connectionCount) {
         SimulatedBroker broker = scenario.getBroker(A);
@@ -127,22 +189,26 @@ final class ClientLoadTest {
     }
 
     private static ClusterScenario createScenario(int shardCount) {
-        NodeSettings fixed = NodeSettings.FIXED_LEADERS;
+        return createScenario(shardCount, BROKER_COUNT, createSettings());
+    }
+
+    private static ClusterScenario createScenario(int shardCount, int brokerCount, NodeSettings settings) {
         return new ClusterScenario(
                 1,
                 shardCount,
-                BROKER_COUNT,
-                IntStream.range(0, BROKER_COUNT * PARTITIONS_PER_BROKER)
+                brokerCount,
+                IntStream.range(0, brokerCount * PARTITIONS_PER_BROKER)
                         .mapToObj(index -> IntStream.range(index, index + 3)
-                                .mapToObj(brokerIndex -> brokerIndex % BROKER_COUNT)
+                                .mapToObj(brokerIndex -> brokerIndex % brokerCount)
                                 .toList())
                         .toList(),
-                new NodeSettings(
-                        fixed.storage(),
-                        fixed.replication(),
-                        fixed.kafkaApi(),
-                        ControllerSettings.DEFAULTS,
-                        fixed.raft()),
+                settings,
                 Map.of());
+    }
+
+    private static NodeSettings createSettings() {
+        NodeSettings fixed = NodeSettings.FIXED_LEADERS;
+        return new NodeSettings(
+                fixed.storage(), fixed.replication(), fixed.kafkaApi(), ControllerSettings.DEFAULTS, fixed.raft());
     }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.cluster.NodeSettings;
+import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.common.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ISR membership under continuous load, while replication takes hundreds of milliseconds. */
 final class SlowLinkTest {
@@ -72,6 +74,26 @@ final class SlowLinkTest {
         assertThat(endOffset).isEqualTo(1);
     }
 
+    /** The delay applies to one direction, and is the whole round trip. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void followerCopiesOverRoundTripOfTwoSeconds() {
+        long endOffset = Scenario.runSetUp(() -> {
+            ScriptedScenario scenario = new ScriptedScenario();
+            scenario.startBrokers(A, B, C);
+            scenario.electLeader(1, A, B, C);
+            scenario.stopBroker(C);
+            scenario.commitRecords(A, 1);
+            scenario.simulation.getNetwork().setLinkDelayNanos(A, C, 2_000_000_000);
+            scenario.simulation.getNetwork().setConnectDelayNanos(C, A, 2_000_000_000);
+            scenario.startBrokers(C);
+            scenario.runForMs(60_000);
+            return scenario.getLog(C).getLogEndOffset();
+        });
+
+        assertThat(endOffset).as("logEndOffset of broker C").isEqualTo(1);
+    }
+
     /** Each link carries its 8 MiB window in 4 s. */
     @Test
     void saturatedLinksShrinkNoIsr() {
@@ -108,6 +130,28 @@ final class SlowLinkTest {
 
         assertThat(scenario.cluster.getCount("isr_shrinks_total")).isZero();
         assertThat(scenario.getHighWatermark(A)).isGreaterThan(200);
+    }
+
+    /** Broker A follows no partition, so no leader proposes its removal from an ISR. */
+    @Test
+    void frozenLeaderIsReplacedSoonWhileAllHeartbeatsAreLate() {
+        ClusterScenario scenario = new ClusterScenario();
+        scenario.commitRecords(A, 1);
+        for (long delayMs = 100; delayMs <= 900; delayMs += 100) {
+            for (int controllerId : SimulatedCluster.CONTROLLER_IDS) {
+                for (int brokerId : List.of(A, B, C)) {
+                    scenario.simulation.getNetwork().setLinkDelayNanos(brokerId, controllerId, delayMs * 1_000_000);
+                }
+            }
+            scenario.runForMs(500);
+        }
+        assertThat(scenario.getLeaderId()).isEqualTo(A);
+        long startMs = scenario.simulation.getNowMs();
+
+        scenario.getNode(A).pause();
+        scenario.waitUntil(() -> scenario.getLeaderId() != A);
+
+        assertThat(scenario.simulation.getNowMs() - startMs).isLessThan(900 + 1_000 + 400);
     }
 
     private static void produceContinuously(Scenario scenario) {
