@@ -41,10 +41,17 @@ class UndeleteCommandTest {
             admin.deleteTopics(List.of(topic)).all().get();
         }
 
+        assertThat(CLUSTER.runCommandInJvm("group", "undelete", groupId, "--dry-run", "--topic", topic)
+                        .assertSuccess()
+                        .errorOutput())
+                .contains("offsets of the group in deleted topics are omitted", topic);
         CLUSTER.runCommandInJvm("topic", "undelete", topic).assertSuccess();
         assertThat(clients.readTopic(topic)).isEqualTo(records.subList(10, 20));
         CLUSTER.runCommandInJvm("topic", "undelete-records", topic).assertSuccess();
-        CLUSTER.runCommandInJvm("group", "undelete", groupId).assertSuccess();
+        assertThat(CLUSTER.runCommandInJvm("group", "undelete", groupId)
+                        .assertSuccess()
+                        .errorOutput())
+                .doesNotContain("warning");
         CLUSTER.runCommandInJvm("topic", "delete", topic).assertSuccess();
         clients.createTopic(topic, 1);
         CLUSTER.runCommandInJvm("topic", "undelete", topic).assertFailure("--as");

@@ -7,7 +7,9 @@ import io.epochlog.cli.operator.ClusterView;
 import io.epochlog.groups.api.DeletedOffset;
 import io.epochlog.kafka.operator.OperatorRequest;
 import io.epochlog.kafka.operator.OperatorResponse;
+import io.epochlog.launcher.ClusterHealth;
 import io.epochlog.metadata.BrokerState;
+import io.epochlog.metadata.control.HiddenTopic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,12 +24,17 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** R17: commits deleted offsets again, as an administrator's client does, so the group must have no members. */
 @Command(name = "undelete", description = "Restore the committed offsets that were deleted from a group, or with it.")
 final class GroupUndeleteCommand extends AdminCommand {
+    @Spec
+    CommandSpec command;
+
     @Parameters(paramLabel = "GROUP", description = "Group ID.")
     String groupId;
 
@@ -108,7 +115,24 @@ final class GroupUndeleteCommand extends AdminCommand {
         }
     }
 
+    /** The coordinator omits the offsets of hidden topics, and does not tell whether the group has any. */
+    private void warnOfHiddenTopics(List<HiddenTopic> hiddenTopics) {
+        List<String> selectedNames = hiddenTopics.stream()
+                .map(HiddenTopic::name)
+                .filter(name -> topicNames.isEmpty() || topicNames.contains(name))
+                .distinct()
+                .toList();
+        if (!selectedNames.isEmpty()) {
+            command.commandLine()
+                    .getErr()
+                    .println("warning: any offsets of the group in deleted topics are omitted; after `topic undelete`,"
+                            + " repeat this command with --topic before the group starts"
+                            + ClusterHealth.formatProblem("deleted topics", selectedNames));
+        }
+    }
+
     private List<DeletedOffset> fetchDeletedOffsets(ClusterView cluster) {
+        warnOfHiddenTopics(cluster.fetchHiddenTopics());
         Set<String> failures = new LinkedHashSet<>();
         for (BrokerState broker : cluster.getBrokers()) {
             int brokerId = broker.identity().brokerId();

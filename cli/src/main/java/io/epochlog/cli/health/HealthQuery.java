@@ -46,10 +46,13 @@ public final class HealthQuery {
     public HealthReport fetchReport(Duration timeout) {
         ControllerHealth controllers = ControllerHealth.fetchHealth(view, timeout);
         WritablePartitions writable = new WritablePartitions(view, view.fetchAllTopics());
+        List<Integer> unreachableBrokerIds = new ArrayList<>();
         for (BrokerState broker : view.getBrokers()) {
             if (writable.isReachable(broker.identity())
                     && (controllers.activeId() != null || writable.hasAnswered(broker.identity()))) {
                 liveBrokers.add(broker.identity());
+            } else if (broker.live() && controllers.activeId() != null) {
+                unreachableBrokerIds.add(broker.identity().brokerId());
             }
         }
         ClusterMetadata metadata = new ClusterMetadata(
@@ -63,6 +66,7 @@ public final class HealthQuery {
         List<String> hiddenPartitions = listIncompletePartitions(storedTopics);
         storedTopics.addAll(writable.getRemainingTopics());
         liveBrokers.forEach(broker -> awaitedBrokerIds.remove(broker.brokerId()));
+        unreachableBrokerIds.forEach(awaitedBrokerIds::remove);
         controllers.declaredLostBrokerIds().forEach(awaitedBrokerIds::remove);
         ClusterHealth cluster = ClusterHealth.evaluateHealth(
                 metadata,
@@ -82,6 +86,7 @@ public final class HealthQuery {
                         ? cluster.markDegraded()
                         : cluster,
                 slowBrokerIds,
+                unreachableBrokerIds,
                 List.copyOf(awaitedBrokerIds),
                 offlineShards,
                 hiddenPartitions,

@@ -16,6 +16,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 /**
  * The health of partitions and controllers. A failed controller makes an otherwise healthy cluster degraded.
  *
+ * @param unreachableBrokers those that the active controller considers live, but that did not answer on their Kafka port
  * @param awaitedBrokers the brokers that are down, are not declared lost, and hold a replica of a partition without a leader
  * @param offlineShards those of live brokers, whose disks were unusable at the start
  * @param underReplicatedDeletedPartitions those of hidden topics that lack a leader or an in-sync replica
@@ -24,6 +25,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 public record HealthReport(
         @JsonUnwrapped ClusterHealth cluster,
         List<Integer> slowBrokers,
+        List<Integer> unreachableBrokers,
         List<Integer> awaitedBrokers,
         List<Shard> offlineShards,
         List<String> underReplicatedDeletedPartitions,
@@ -62,6 +64,7 @@ public record HealthReport(
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 ControllerHealth.createUnknown(cluster.error()));
     }
 
@@ -87,6 +90,11 @@ public record HealthReport(
         if (!bucketProblems.isEmpty()) {
             text.append(
                     "\nIf the bucket is unreachable or has lost objects, check the object.store.* settings and the credentials, or restore it. Brokers retry.");
+        }
+        if (!unreachableBrokers.isEmpty()) {
+            text.append(
+                    "\nThose brokers count as missing, and their partitions as without a leader, although connected clients may still be served."
+                            + " Check client.max.connections, their advertised addresses and the network.");
         }
         if (!awaitedBrokers.isEmpty()) {
             text.append("\nStart the brokers that elections wait for. Only if a broker's disk is gone for good, run:");
@@ -120,6 +128,8 @@ public record HealthReport(
                 ? cluster.formatSummary()
                         + ClusterHealth.formatProblem(
                                 "under-replicated partitions of deleted topics", underReplicatedDeletedPartitions)
+                        + ClusterHealth.formatProblem(
+                                "brokers that are running, but did not answer this command", unreachableBrokers)
                         + ClusterHealth.formatProblem("slow brokers", slowBrokers)
                         + ClusterHealth.formatProblem("shards with a failed disk", offlineShards)
                         + ClusterHealth.formatProblem("brokers that elections wait for", awaitedBrokers)

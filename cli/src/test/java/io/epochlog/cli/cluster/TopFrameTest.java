@@ -109,6 +109,7 @@ class TopFrameTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 new ControllerHealth(
                         1000, List.of(1000), List.of(), List.of(), Map.of(), List.of(), List.of(), null, null));
         List<ClientUsage> clients =

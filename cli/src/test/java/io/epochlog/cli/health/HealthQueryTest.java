@@ -29,6 +29,19 @@ class HealthQueryTest {
     }
 
     @Test
+    void tellsRunningBrokerThatRefusesConnectionsFromFailedOne() {
+        assertThat(fetchReportWithoutFirstBroker().unreachableBrokers()).isEmpty();
+        cluster.unreachableBrokerIds.add(3);
+
+        HealthReport report = fetchReportWithoutFirstBroker();
+
+        assertThat(report.formatWithCommands(""))
+                .contains("brokers that are running, but did not answer this command (1): 3", "client.max.connections")
+                .contains("declare-lost 1")
+                .doesNotContain("declare-lost 3");
+    }
+
+    @Test
     void namesOfflineShardAndItsRemedy() {
         cluster.shardCount = 3;
         cluster.shardIndexes = List.of(2, 2, 2);
