@@ -36,6 +36,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** MirrorMaker 2 between Apache Kafka and epochlog. */
 @Tag("long")
 class MirrorMakerTest {
+    /** That of a sink connector, which the default of groups.exclude matches. */
+    private static final String GROUP_ID = "connect-billing";
+
     @AutoClose
     private static TemporaryCluster kafka;
 
@@ -83,7 +86,7 @@ class MirrorMakerTest {
                             expectedOffsets.put(new TopicPartition("usage", record.partition()), record.offset() + 1));
             ApplicationChecks.waitForValue(
                     mirrorMaker,
-                    () -> assertDoesNotThrow(() -> target.fetchCommittedOffsets("billing")),
+                    () -> assertDoesNotThrow(() -> target.fetchCommittedOffsets(GROUP_ID)),
                     expectedOffsets::equals);
             assertThat(runMigrationCheck("usage").assertSuccess().output()).contains("3 of 3 partitions are copied");
         }
@@ -92,7 +95,7 @@ class MirrorMakerTest {
         List<LogRecord> laterRecords = target.produceRecords("usage", 100);
 
         try (KafkaConsumer<String, String> consumer =
-                target.createConsumer(Map.of("group.id", "billing", "auto.offset.reset", "none"))) {
+                target.createConsumer(Map.of("group.id", GROUP_ID, "auto.offset.reset", "none"))) {
             consumer.subscribe(List.of("usage"));
             assertThat(StockClients.pollRecords(consumer, laterRecords.size())).isEqualTo(laterRecords);
         }
@@ -189,7 +192,7 @@ class MirrorMakerTest {
     }
 
     private void commitEndOffsets(String topic) {
-        try (KafkaConsumer<String, String> consumer = kafkaClients.createConsumer(Map.of("group.id", "billing"))) {
+        try (KafkaConsumer<String, String> consumer = kafkaClients.createConsumer(Map.of("group.id", GROUP_ID))) {
             StockClients.readToEnd(
                     consumer,
                     IntStream.range(0, 3)
