@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
 import io.epochlog.groups.log.OffsetsLogFormat;
+import io.epochlog.testkit.ExpectedFailures;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits on groups, offsets, members and responses, and the isolation of a group whose state is invalid. */
 class MemoryLimitTest {
@@ -122,14 +124,7 @@ class MemoryLimitTest {
 
     @Test
     void offsetsOfOneUserLeaveMemoryForAnother() {
-        selectUser("first");
-        assertThat(countAccepted(
-                        index -> createClient("group-" + index).commitOffset(1, ALL_INDEXES),
-                        Errors.INVALID_COMMIT_OFFSET_SIZE))
-                .isBetween(100, 135);
-        countAccepted(
-                index -> fixture.awaitResponse(existing.sendCommit(createCommitWithMetadata(index), 9)),
-                Errors.INVALID_COMMIT_OFFSET_SIZE);
+        fillMemoryAsFirstUser();
 
         selectUser("second");
         assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("new", "member")))
@@ -150,6 +145,24 @@ class MemoryLimitTest {
         selectUser("second");
         assertThat(countAccepted(index -> joinGroup(classic, "other-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED))
                 .isBetween(1, 5);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void offsetsOfFourUsersLeaveMemoryForAnother() {
+        Errors error = ExpectedFailures.runSetUp(() -> {
+            fillMemoryAsFirstUser();
+            for (String userName : List.of("second", "third", "fourth")) {
+                selectUser(userName);
+                countAccepted(
+                        index -> createClient(userName + "-" + index).commitOffset(1, ALL_INDEXES),
+                        Errors.INVALID_COMMIT_OFFSET_SIZE);
+            }
+            selectUser("other");
+            return createClient("other-group").commitOffset(1, ALL_INDEXES);
+        });
+
+        assertThat(error).isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -261,6 +274,17 @@ class MemoryLimitTest {
             }
         }
         throw new AssertionError("no request was refused");
+    }
+
+    private void fillMemoryAsFirstUser() {
+        selectUser("first");
+        assertThat(countAccepted(
+                        index -> createClient("group-" + index).commitOffset(1, ALL_INDEXES),
+                        Errors.INVALID_COMMIT_OFFSET_SIZE))
+                .isBetween(100, 135);
+        countAccepted(
+                index -> fixture.awaitResponse(existing.sendCommit(createCommitWithMetadata(index), 9)),
+                Errors.INVALID_COMMIT_OFFSET_SIZE);
     }
 
     private void selectUser(String userName) {

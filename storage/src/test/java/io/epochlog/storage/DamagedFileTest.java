@@ -14,6 +14,7 @@ import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.file.DataDirectory;
 import io.epochlog.storage.quarantine.QuarantineWriter;
 import io.epochlog.storage.segment.SegmentChunks;
+import io.epochlog.testkit.ExpectedFailures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage in extents and their references, and files that cannot be written or opened. */
 public final class DamagedFileTest {
@@ -193,6 +195,22 @@ public final class DamagedFileTest {
         assertThat(fixture.getCount("checkpoints") > checkpointCount)
                 .as("hasCheckpoint")
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void checkpointsContinueWithACorruptInodeOfTheLogsDirectory() {
+        long newCheckpointCount = ExpectedFailures.runSetUp(() -> {
+            ReplicatedStores replicas = ReplicatedStores.createCheckpointed(1, 10);
+            StoreFixture fixture = replicas.getStore(0);
+            fixture.disk.corruptInode(DataDirectory.LOGS);
+            replicas.commitEpoch(3, 11, 40);
+            long checkpointCount = fixture.getCount("checkpoints");
+            fixture.simulation.runForMs(10_000);
+            return fixture.getCount("checkpoints") - checkpointCount;
+        });
+
+        assertThat(newCheckpointCount).isPositive();
     }
 
     @Test

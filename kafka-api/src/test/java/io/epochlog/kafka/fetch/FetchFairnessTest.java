@@ -8,6 +8,7 @@ import io.epochlog.kafka.TestCluster;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.Topic;
 import io.epochlog.storage.common.StorageSettings;
+import io.epochlog.testkit.ExpectedFailures;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No partition or connection waits forever behind another. */
 class FetchFairnessTest {
@@ -84,6 +86,17 @@ class FetchFairnessTest {
         fixture.cluster.simulation.runForMs(200);
 
         assertThat(fastReader.getResponseCount()).isEqualTo(2);
+    }
+
+    /** The broker learns the speed of a connection only from a transfer. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void firstLargeBatchOfNewReaderDoesNotWaitForSlowOnes() {
+        TestClient newReader = ExpectedFailures.runSetUp(() -> new LargeBatchFixture().startFetch());
+
+        assertThat(newReader.getResponseCount())
+                .as("responseCount after 200 ms")
+                .isOne();
     }
 
     @Test

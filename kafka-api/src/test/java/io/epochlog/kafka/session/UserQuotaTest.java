@@ -10,6 +10,7 @@ import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.security.QuotaEntity;
 import io.epochlog.metadata.security.QuotaType;
+import io.epochlog.testkit.ExpectedFailures;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quota of a SASL user, across its connections. */
 class UserQuotaTest {
@@ -125,6 +127,23 @@ class UserQuotaTest {
         cluster.simulation.runForMs(11_000);
         assertThat(client.receiveResponse(ProduceResponseData.class).throttleTimeMs())
                 .isLessThan(11_000);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void quotaHoldsForShortLivedProducersWithoutAcknowledgements() {
+        long storedBytes = ExpectedFailures.runSetUp(() -> {
+            long initialOffset = getLogEndOffset();
+            for (int index = 0; index < 25; index++) {
+                TestClient client = connectUser(null);
+                client.sendRequest(createNextProduce().setAcks((short) 0));
+                cluster.simulation.runForMs(1_200);
+                client.close();
+            }
+            return (getLogEndOffset() - initialOffset) * VALUE_BYTES;
+        });
+
+        assertThat(storedBytes / 30).as("bytes per second").isLessThanOrEqualTo(3L * BYTES_PER_SECOND / 2);
     }
 
     @Test

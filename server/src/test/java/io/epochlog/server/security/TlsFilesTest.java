@@ -5,11 +5,24 @@ import static io.epochlog.server.config.SecurityCatalog.CLIENT_KEY_FILE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.runtime.Invariants;
 import io.epochlog.runtime.OperatorException;
+import io.epochlog.runtime.codec.Codec;
+import io.epochlog.runtime.network.CloseReason;
+import io.epochlog.runtime.network.Endpoint;
+import io.epochlog.runtime.network.PeerConnection;
+import io.epochlog.runtime.network.PeerListener;
+import io.epochlog.runtime.network.PeerService;
+import io.epochlog.runtime.network.ProtocolVersions;
+import io.epochlog.server.LoopFixture;
 import io.epochlog.server.config.NodeConfig;
+import io.epochlog.server.loop.IoLoop;
+import io.epochlog.server.loop.Transport;
+import io.epochlog.server.peer.TcpPeerNetwork;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +36,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +119,34 @@ class TlsFilesTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void removalOfAuthorityClosesOpenConnectionOfItsNode() throws Exception {
+        createAllFiles(P_256);
+        NodeSecurity security = loadSecurity();
+        BlockingQueue<String> events = new LinkedBlockingQueue<>();
+        LoopFixture fixture = new LoopFixture();
+        try {
+            IoLoop loop = fixture.startLoop(Transport.NIO);
+            PeerConnection connection = openPeerConnection(loop, security, loadSecurity(), events);
+            Runnable sendTask =
+                    () -> connection.sendMessage(Codec.deriveFrom(ByteBuffer.class), ByteBuffer.allocate(4));
+            LoopFixture.runOnLoop(loop, sendTask);
+            Invariants.checkState(
+                    "message".equals(events.poll(LoopFixture.TIMEOUT_MS, TimeUnit.MILLISECONDS)),
+                    "the first message was not delivered");
+
+            createAllFiles(P_256);
+            security.reloader().reloadChangedFiles();
+            LoopFixture.runOnLoop(loop, sendTask);
+
+            assertThat(events.poll(LoopFixture.TIMEOUT_MS, TimeUnit.MILLISECONDS))
+                    .isEqualTo("closed");
+        } finally {
+            fixture.stopLoops();
+        }
+    }
+
+    @Test
     void keepsPreviousFilesWhileOneIsInvalid() throws Exception {
         createAllFiles(P_256);
         NodeSecurity security = loadSecurity();
@@ -172,6 +217,30 @@ class TlsFilesTest {
 
     private SecurityFiles createFiles() {
         return new SecurityFiles(createConfig("client"));
+    }
+
+    /** Adds "message" or "closed" to {@code events} for each event of the connection. */
+    private static PeerConnection openPeerConnection(
+            IoLoop loop, NodeSecurity acceptor, NodeSecurity initiator, BlockingQueue<String> events) {
+        PeerListener listener = new PeerListener() {
+            @Override
+            public void handleMessage(ByteBuffer message) {
+                events.add("message");
+            }
+
+            @Override
+            public void handleClose(CloseReason reason) {
+                events.add("closed");
+            }
+        };
+        Function<NodeSecurity, TcpPeerNetwork> networkFactory = security ->
+                new TcpPeerNetwork(1, ProtocolVersions.SUPPORTED, loop, LoopFixture.TIMEOUT_MS, 16, security.peerTls());
+        TcpPeerNetwork target = networkFactory.apply(acceptor);
+        Endpoint endpoint = new Endpoint("localhost", target.bindPort(LoopFixture.ANY_LOOPBACK_PORT));
+        return LoopFixture.callOnLoop(loop, () -> {
+            target.listen(PeerService.RAFT, _ -> listener);
+            return networkFactory.apply(initiator).connect(1, endpoint, PeerService.RAFT, listener);
+        });
     }
 
     private static Optional<String> connectPeer(NodeSecurity acceptor, NodeSecurity initiator) {

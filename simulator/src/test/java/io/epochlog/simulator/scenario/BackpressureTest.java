@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower that limits the rate is told apart from one that has stopped. */
 final class BackpressureTest {
@@ -148,6 +149,21 @@ final class BackpressureTest {
         scenario.runForMs(1_200);
 
         assertThat(scenario.listIsr()).containsExactly(A, B);
+    }
+
+    /** Three retransmissions of one packet take 1.4 s. Meanwhile the leader cannot tell them from a failure. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void followerStaysInTheIsrThroughRetransmissions() {
+        List<Integer> isr = Scenario.runSetUp(() -> {
+            scenario.simulation.getNetwork().partition(A, C);
+            scenario.sendRecords(A, 1);
+            scenario.runForMs(1_400);
+            scenario.simulation.getNetwork().unblockAllLinks();
+            return scenario.listIsr();
+        });
+
+        assertThat(isr).containsExactly(A, B, C);
     }
 
     @Test

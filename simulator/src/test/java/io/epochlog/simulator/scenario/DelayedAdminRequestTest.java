@@ -210,6 +210,24 @@ final class DelayedAdminRequestTest {
         assertThat(olderConnection.isClosed()).isFalse();
     }
 
+    /** The deletion resembles one that the client abandoned before it created the topic. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aiokafkaDeletesItsOwnTopicOverAnOlderConnection() {
+        String result = Scenario.runSetUp(() -> {
+            assertThat(scenario.connectClient(A).deleteTopic()).isEqualTo("deleted");
+            KafkaTestClient olderConnection = scenario.connectClient(A);
+            KafkaTestClient newerConnection = scenario.connectClient(B);
+            olderConnection.clientId = "aiokafka-0.12.0";
+            newerConnection.clientId = olderConnection.clientId;
+            newerConnection.callApi(createTopicCreation(), 3);
+            scenario.waitUntil(() -> scenario.getImage().findTopic(Scenario.TOPIC_NAME) != null);
+            return olderConnection.deleteTopic();
+        });
+
+        assertThat(result).isEqualTo("deleted");
+    }
+
     @Test
     void librdkafkaDoesNotReplaceTheSettingOfAClientWithTheSameId() {
         KafkaTestClient delayedClient = scenario.connectClient(A);

@@ -13,6 +13,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A producer sends a batch again whose original the leader has never had, because it was rebuilt after the deletion. */
 final class DeletedBatchRetryTest {
@@ -65,6 +66,19 @@ final class DeletedBatchRetryTest {
         producer.endTransaction(false);
 
         assertRepetitionCommits(producer, 4);
+    }
+
+    /** The leader cannot tell this retry from the repetition of an aborted batch. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void untrackedBatchIsAcknowledgedWithoutEpochPerTransaction() {
+        String result = Scenario.runSetUp(() -> {
+            TransactionScenario producer = startUntrackedTransaction(1);
+            producer.moveLeaders(C);
+            return producer.sendValueTwice(0, "charge");
+        });
+
+        assertThat(result).isEqualTo("offset=0");
     }
 
     @Test

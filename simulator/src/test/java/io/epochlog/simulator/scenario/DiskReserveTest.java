@@ -17,6 +17,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failovers and rebuilds that write into a full disk's reserve. */
 final class DiskReserveTest {
@@ -89,6 +90,18 @@ final class DiskReserveTest {
         scenario.simulation.tryRunUntil(leader::canCommit, Scenario.TIMEOUT_MS);
         assertThat(leader.canCommit()).isTrue();
         scenario.commitRecords(B, 1);
+    }
+
+    /** The epoch cannot commit without a second replica that has the whole log. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void successorServesLatestOffsetWithAFullFollowerThatIsFarBehind() {
+        String result = Scenario.runSetUp(() -> {
+            assertThatNoException().isThrownBy(() -> failOverWithFullFollower(600));
+            return scenario.connectClient(B).listLatestOffset();
+        });
+
+        assertThat(result).isEqualTo("offset=" + 900 * 50);
     }
 
     @Test

@@ -29,6 +29,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failed, full or stalled disk, or a move, delays service no longer than necessary. */
 final class DiskStallsTest {
@@ -109,15 +110,33 @@ final class DiskStallsTest {
 
     @Test
     void moveThatLowersTheReplicaCountWaitsForOriginalReplica() {
-        ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C, D)));
-        scenario.getNode(C).kill();
-        scenario.waitUntil(() -> !scenario.listIsr().contains(C));
-
-        scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, C)));
+        ClusterScenario scenario = startReplicaRemovalWithoutBrokerC();
         scenario.runForMs(10_000);
 
         assertThat(scenario.getState().targetReplicas()).containsExactly(A, B, C);
         assertThat(scenario.listIsr()).containsExactlyInAnyOrder(A, B, D);
+    }
+
+    /** The two live replicas of the target satisfy {@code min.insync.replicas}. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void moveThatLowersTheReplicaCountCompletesWhileOriginalReplicaIsDown() {
+        PartitionState state = runSetUp(() -> {
+            ClusterScenario scenario = startReplicaRemovalWithoutBrokerC();
+            scenario.runForMs(60_000);
+            return scenario.getState();
+        });
+
+        assertThat(state.replicas()).containsExactly(A, B, C);
+    }
+
+    private static ClusterScenario startReplicaRemovalWithoutBrokerC() {
+        ClusterScenario scenario = new ClusterScenario(4, List.of(List.of(A, B, C, D)));
+        scenario.getNode(C).kill();
+        scenario.waitUntil(() -> !scenario.listIsr().contains(C));
+        assertThat(scenario.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, C))))
+                .isInstanceOf(ControllerReply.Success.class);
+        return scenario;
     }
 
     private static ClusterScenario createClusterWithoutBrokerC() {

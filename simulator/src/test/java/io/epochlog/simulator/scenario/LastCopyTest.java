@@ -11,6 +11,7 @@ import io.epochlog.broker.BrokerNode;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.common.StorageSettings;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R8, R12: no copy of a record is given up on the assumption that another is intact. Each of four brokers has two shards. */
 final class LastCopyTest {
@@ -85,6 +87,33 @@ final class LastCopyTest {
 
         scenario.startBrokers(A, B, C);
         scenario.waitUntil(() -> listHolders(D).isEmpty());
+    }
+
+    /** Protocol version 4 has no request for a verification. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void removedReplicaDeletesItsLogWhileAllMembersRunAnEarlierRelease() {
+        boolean hasLog = Scenario.runSetUp(() -> {
+            NodeSettings base = NodeSettings.FIXED_LEADERS;
+            ClusterScenario mixed = new ClusterScenario(
+                    4,
+                    List.of(BROKER_IDS),
+                    new NodeSettings(
+                            base.storage(),
+                            base.replication(),
+                            base.kafkaApi(),
+                            base.controller().withInitialFeatureVersion(FeatureVersion.V4),
+                            base.raft()),
+                    Map.of());
+            mixed.commitRecords(A, 1);
+            List.of(A, B, C).forEach(brokerId -> mixed.getNode(brokerId).setMaxProtocolVersion(FeatureVersion.V4));
+            mixed.callController(A, new ControllerRequest.Reassign(PARTITION_ID, List.of(A, B, C)));
+            mixed.waitUntil(() -> mixed.getState().replicas().equals(List.of(A, B, C)));
+            mixed.runForMs(60_000);
+            return mixed.findLog(D, PARTITION_ID) != null;
+        });
+
+        assertThat(hasLog).as("broker D has its log").isFalse();
     }
 
     @Test

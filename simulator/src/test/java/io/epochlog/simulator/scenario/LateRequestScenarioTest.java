@@ -266,6 +266,24 @@ final class LateRequestScenarioTest {
         return client;
     }
 
+    /** sarama commits on the connection that it fetches on. A commit that it has abandoned there has the same bytes. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void commitSucceedsOnSharedConnectionThatIsOlderThanTheCoordinator() {
+        String result = Scenario.runSetUp(() -> {
+            assertThat(producer.getCoordinatorId()).isNotEqualTo(C);
+            KafkaTestClient shared = scenario.connectClient(C);
+            shared.clientId = "sarama";
+            shared.findLeader();
+            commitOffset(2);
+            producer.moveLeaders(C);
+            assertThat(producer.fetchStableGroupOffset()).isEqualTo("offset=2");
+            return shared.commitGroupOffset(3);
+        });
+
+        assertThat(result).isEqualTo("committed");
+    }
+
     @Test
     void kafkaJsBeginsTransactionWithOffsetsOnConnectionThatIsOlderThanTheCoordinator() {
         KafkaTestClient client = scenario.connectClient(C);

@@ -11,6 +11,7 @@ import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.record.RetryEvidence;
+import io.epochlog.testkit.ExpectedFailures;
 import io.epochlog.testkit.SimulatedNode;
 import io.epochlog.testkit.Simulation;
 import java.nio.ByteBuffer;
@@ -51,11 +52,7 @@ abstract class Scenario {
 
     /** Runs the set-up of a test that is expected to fail, so that a failure in it does not pass for the expected one. */
     static <T> T runSetUp(Supplier<T> setUp) {
-        try {
-            return setUp.get();
-        } catch (AssertionError e) {
-            throw new IllegalStateException("the set-up failed", e);
-        }
+        return ExpectedFailures.runSetUp(setUp);
     }
 
     abstract MetadataImage getImage();

@@ -12,12 +12,14 @@ import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.storage.producer.BatchMatch;
 import io.epochlog.storage.producer.SegmentDropMatchTest;
 import io.epochlog.storage.record.BatchHeader;
+import io.epochlog.testkit.ExpectedFailures;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4: a replica whose copy of an expired batch is damaged takes the digest and the timestamp bound from another. */
 class EvidenceRepairTest {
@@ -103,6 +105,22 @@ class EvidenceRepairTest {
         expireRecords();
 
         assertThat(matchBatch(first, createBatch(0, 0, 100, "a"))).isEqualTo(new BatchMatch.Conflict(false));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void batchThatExpiredWhileIntactReplicasWereDownHasItsDigestOnceTheyReturn() {
+        BatchMatch match = ExpectedFailures.runSetUp(() -> {
+            replicas.evictCaches();
+            damageSegment(first, Damage.TWO_BITS);
+            replicas.unreachableIndexes.addAll(List.of(1, 2));
+            expireRecords();
+            replicas.unreachableIndexes.clear();
+            first.simulation.runForMs(60_000);
+            return matchBatch(first, createBatch(0, 0, 100, "a"));
+        });
+
+        assertThat(match).isEqualTo(STORED);
     }
 
     /** Returns once no replica has a segment, also after a restart. */
