@@ -1,5 +1,6 @@
 package io.epochlog.groups.partition;
 
+import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.log.CoordinatorPartitionTables;
 import io.epochlog.groups.transaction.PendingOffsets;
 import io.epochlog.groups.transaction.Transaction;
@@ -121,7 +122,9 @@ public final class CoordinatorPartitionTransactions implements TransactionHost {
 
     @Override
     public boolean isTopicPurged(PartitionId id) {
-        return thread.getTopics().findStoredTopic(id.topicId()) == null;
+        // A topic that this coordinator does not know yet is not purged.
+        return thread.getTopics().findStoredTopic(id.topicId()) == null
+                && thread.getTopics().isTopicDeleted(TopicCatalog.toKafkaUuid(id.topicId()));
     }
 
     @Override
