@@ -12,3 +12,6 @@ A lost object stops consumers until its records are deleted, which makes them re
 **Test.** `ReplacedRecordsTest`.
 
 **Cost.** `--include-uncertain` also appends replaced records that expired after the election. A batch that the earliest offset splits is only listed.
+
+**Regression.** An independent tester, a model, got 40 records twice after an ordinary forced election (`quarantine-restore-repeats-consumed-records`): a late replica had quarantined its whole log, and those records were read and deleted.
+Only records from before a restore gap are now appended. In a partition that was restored earlier, that mistake remains possible for those.

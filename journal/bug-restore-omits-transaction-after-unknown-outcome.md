@@ -12,3 +12,6 @@ Making every batch without a marker `UNCERTAIN` was rejected, since `--include-u
 **Test.** `LaterMarkersTest`.
 
 **Cost.** In transaction protocol 1, an aborted transaction after a wholly removed one of the same producer is `UNCERTAIN` too.
+
+**Regression.** An independent tester, a model, had `--include-uncertain` append such an aborted transaction after a committed one (`quarantine-restore-appends-aborted-transaction`). A marker now counts as the
+replacement only if it has the removed marker's outcome. Two consecutive aborts of protocol 1 remain `UNCERTAIN`.

@@ -11,14 +11,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the transactional batches of one quarantined file with their markers. */
 final class FileTransactions {
     private final Map<LogPosition, Outcome> outcomesByPosition = new HashMap<>();
     private final Map<Long, List<LogPosition>> openPositionsByProducerId = new HashMap<>();
     private final Set<LogPosition> markerPositions = new HashSet<>();
-    private final Map<Long, Integer> firstMarkerEpochsByProducerId = new HashMap<>();
+    private final Map<Long, Marker> firstMarkersByProducerId = new HashMap<>();
     private long endOffset;
+
+    record Marker(int producerEpoch, boolean committed) {}
 
     /** Takes the file's intact batches in order. */
     void addBatch(ByteBuffer batch) {
@@ -39,17 +42,18 @@ final class FileTransactions {
             outcomesByPosition.put(position, Outcome.UNKNOWN);
         } else {
             markerPositions.add(position);
-            firstMarkerEpochsByProducerId.putIfAbsent(
-                    BatchHeader.getProducerId(batch, 0), (int) BatchHeader.getProducerEpoch(batch, 0));
+            firstMarkersByProducerId.putIfAbsent(
+                    BatchHeader.getProducerId(batch, 0),
+                    new Marker(BatchHeader.getProducerEpoch(batch, 0), kind == TransactionBatches.Kind.COMMIT));
             Outcome outcome = kind == TransactionBatches.Kind.COMMIT ? Outcome.COMMITTED : Outcome.ABORTED;
             openPositions.forEach(open -> outcomesByPosition.put(open, outcome));
             openPositions.clear();
         }
     }
 
-    /** Returns the producer epoch of the producer's first marker in the file, or -1. */
-    int findFirstMarkerEpoch(long producerId) {
-        return firstMarkerEpochsByProducerId.getOrDefault(producerId, -1);
+    @Nullable
+    Marker findFirstMarker(long producerId) {
+        return firstMarkersByProducerId.get(producerId);
     }
 
     boolean isMarker(LogPosition position) {

@@ -6,9 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds in the log the outcomes of removed batches that have no marker in any file. A commit is acknowledged before its markers, so
@@ -18,11 +19,13 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class LaterMarkers {
     private final Map<Long, List<RemovedBatch>> pendingBatchesByProducerId = new HashMap<>();
     private final Map<LogPosition, Outcome> outcomesByPosition = new HashMap<>();
-    private final ToIntFunction<RemovedBatch> earlierMarkerEpochs;
+    private final Function<RemovedBatch, FileTransactions.@Nullable Marker> earlierMarkers;
 
-    /** {@code earlierMarkerEpochs} is {@link PartitionQuarantine#findEarlierMarkerEpoch}. */
-    LaterMarkers(List<RemovedBatch> batchesWithoutMarker, ToIntFunction<RemovedBatch> earlierMarkerEpochs) {
-        this.earlierMarkerEpochs = earlierMarkerEpochs;
+    /** {@code earlierMarkers} is {@link PartitionQuarantine#findEarlierMarker}. */
+    LaterMarkers(
+            List<RemovedBatch> batchesWithoutMarker,
+            Function<RemovedBatch, FileTransactions.@Nullable Marker> earlierMarkers) {
+        this.earlierMarkers = earlierMarkers;
         batchesWithoutMarker.forEach(batch -> pendingBatchesByProducerId
                 .computeIfAbsent(batch.producerId(), _ -> new ArrayList<>())
                 .add(batch));
@@ -53,7 +56,8 @@ final class LaterMarkers {
      */
     private boolean tryApplyRepeatedMarker(RemovedBatch batch, RecordBatch logBatch) {
         return logBatch.isControlBatch()
-                && logBatch.producerEpoch() == earlierMarkerEpochs.applyAsInt(batch)
+                && new FileTransactions.Marker(logBatch.producerEpoch(), isCommitMarker(logBatch))
+                        .equals(earlierMarkers.apply(batch))
                 && outcomesByPosition.putIfAbsent(batch.position(), Outcome.PROBABLY_COMMITTED) == null;
     }
 

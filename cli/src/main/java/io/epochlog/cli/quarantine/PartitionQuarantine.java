@@ -28,7 +28,7 @@ final class PartitionQuarantine {
     private final EpochHistory history = new EpochHistory();
     private final NavigableMap<LogPosition, RemovedBatch> batches = new TreeMap<>();
     private final NavigableMap<LogPosition, RemovedBatch> replacedBatches = new TreeMap<>();
-    private final Map<LogPosition, Integer> earlierMarkerEpochs = new HashMap<>();
+    private final Map<LogPosition, FileTransactions.Marker> earlierMarkers = new HashMap<>();
     private final List<String> fileLocations = new ArrayList<>();
     private final List<PrunedRange> prunedRanges = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
@@ -55,19 +55,21 @@ final class PartitionQuarantine {
         return gaps;
     }
 
-    /** Returns the batches in the order in which leaders appended them. It includes the replaced ones that are below the log start. */
+    /** Returns the batches in the order in which leaders appended them. It includes the replaced ones below the log start that a
+     * restore has brought back. Any other was a record of the partition until it was deleted. */
     List<RemovedBatch> listBatches() {
         return Stream.concat(
                         batches.values().stream(),
                         replacedBatches.values().stream()
-                                .filter(batch -> batch.getEndOffset() <= leaderLog.logStartOffset()))
+                                .filter(batch -> batch.getEndOffset() <= leaderLog.logStartOffset()
+                                        && batch.position().epoch() < gaps.findLastRestoreEpoch()))
                 .sorted(Comparator.comparing(RemovedBatch::position))
                 .toList();
     }
 
-    /** For a batch without a marker, returns the producer epoch of its producer's first removed marker, or -1. */
-    int findEarlierMarkerEpoch(RemovedBatch batch) {
-        return earlierMarkerEpochs.getOrDefault(batch.position(), -1);
+    /** For a batch without a marker, returns its producer's first removed marker. */
+    FileTransactions.@Nullable Marker findEarlierMarker(RemovedBatch batch) {
+        return earlierMarkers.get(batch.position());
     }
 
     /** Returns the files that hold removed batches. */
@@ -168,9 +170,12 @@ final class PartitionQuarantine {
             long divergenceOffset = findDivergenceOffset(
                     batch.position(), removedBatches.getFirst().position());
             addBatch(batches, batch, divergenceOffset, transactions);
-            if (transactions.getOutcome(batch.position()) == RemovedBatch.Outcome.UNKNOWN) {
-                earlierMarkerEpochs.merge(
-                        batch.position(), transactions.findFirstMarkerEpoch(batch.producerId()), Math::max);
+            FileTransactions.Marker marker = transactions.findFirstMarker(batch.producerId());
+            if (marker != null && transactions.getOutcome(batch.position()) == RemovedBatch.Outcome.UNKNOWN) {
+                earlierMarkers.merge(
+                        batch.position(),
+                        marker,
+                        (first, other) -> first.producerEpoch() < other.producerEpoch() ? other : first);
             }
         }
         if (!removedBatches.isEmpty() || hasReplacedBatch) {

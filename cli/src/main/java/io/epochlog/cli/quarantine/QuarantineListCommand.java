@@ -79,7 +79,7 @@ final class QuarantineListCommand implements Callable<Integer> {
             replacedRanges.forEach(range -> lines.add("replaced by the uploads: " + formatRange(range)));
             if (!replacedRanges.isEmpty()) {
                 lines.add(
-                        "`quarantine restore --include-uncertain` appends the replaced records that are below the earliest offset");
+                        "after the restore of a backup, `quarantine restore --include-uncertain` appends those below the earliest offset; otherwise `log dump` reads them");
             } else if (removedRanges.isEmpty()) {
                 lines.add("no quarantined record was found");
             }

@@ -187,7 +187,7 @@ final class RestorePlan {
         List<RemovedBatch> batchesWithoutMarker = batches.stream()
                 .filter(batch -> batch.outcome() == Outcome.UNKNOWN)
                 .toList();
-        LaterMarkers markers = new LaterMarkers(batchesWithoutMarker, quarantine::findEarlierMarkerEpoch);
+        LaterMarkers markers = new LaterMarkers(batchesWithoutMarker, quarantine::findEarlierMarker);
         visitLog(batchesWithoutMarker, (batch, _) -> markers.addLogBatch(batch));
         batchesWithoutMarker.stream()
                 .filter(batch -> markers.getOutcome(batch.position()) == Outcome.UNKNOWN)

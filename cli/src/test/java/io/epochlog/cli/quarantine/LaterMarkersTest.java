@@ -25,9 +25,15 @@ final class LaterMarkersTest {
     private static final long PRODUCER_ID = 7;
 
     @ParameterizedTest
-    @CsvSource({"0, false, PROBABLY_COMMITTED", "1, false, PROBABLY_COMMITTED", "0, true, ABORTED", "1, true, ABORTED"})
+    @CsvSource({
+        "false, 0, false, PROBABLY_COMMITTED",
+        "false, 1, false, PROBABLY_COMMITTED",
+        "false, 0, true, ABORTED",
+        "false, 1, true, ABORTED",
+        "true, 0, false, ABORTED"
+    })
     void operatorsMarkerDoesNotDecideNextTransaction(
-            short nextEpoch, boolean hasOwnAbort, RemovedBatch.Outcome expected) {
+            boolean firstCommitted, short nextEpoch, boolean hasOwnAbort, RemovedBatch.Outcome expected) {
         ByteBuffer records = MemoryRecords.withTransactionalRecords(
                         4, Compression.NONE, PRODUCER_ID, nextEpoch, 0, 1, new SimpleRecord(1, Utils.utf8("debit")))
                 .buffer();
@@ -42,19 +48,19 @@ final class LaterMarkersTest {
                         0),
                 new OffsetGaps(List.of(new OffsetGap(5, 3, 1_000, 0))),
                 false,
-                List.of(new RestorePlanTest.InMemoryFile(List.of(createAbortMarker(3, 1, 0), records))));
-        LaterMarkers markers = new LaterMarkers(quarantine.listBatches(), quarantine::findEarlierMarkerEpoch);
+                List.of(new RestorePlanTest.InMemoryFile(List.of(createMarker(3, 1, 0, firstCommitted), records))));
+        LaterMarkers markers = new LaterMarkers(quarantine.listBatches(), quarantine::findEarlierMarker);
 
-        markers.addLogBatch(RemovedBatch.decodeBatch(createAbortMarker(1_000, 5, 0)));
+        markers.addLogBatch(RemovedBatch.decodeBatch(createMarker(1_000, 5, 0, false)));
         if (hasOwnAbort) {
-            markers.addLogBatch(RemovedBatch.decodeBatch(createAbortMarker(1_001, 5, nextEpoch)));
+            markers.addLogBatch(RemovedBatch.decodeBatch(createMarker(1_001, 5, nextEpoch, false)));
         }
 
         assertThat(markers.getOutcome(new LogPosition(1, 4))).isEqualTo(expected);
     }
 
-    private static ByteBuffer createAbortMarker(long offset, int leaderEpoch, int producerEpoch) {
-        ByteBuffer marker = TransactionBatches.createMarker(PRODUCER_ID, producerEpoch, false, 1);
+    private static ByteBuffer createMarker(long offset, int leaderEpoch, int producerEpoch, boolean committed) {
+        ByteBuffer marker = TransactionBatches.createMarker(PRODUCER_ID, producerEpoch, committed, 1);
         BatchHeader.assignPosition(marker, 0, offset, leaderEpoch);
         return marker;
     }

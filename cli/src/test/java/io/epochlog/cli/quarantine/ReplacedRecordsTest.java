@@ -41,7 +41,7 @@ final class ReplacedRecordsTest {
 
     @Test
     void listsReplacedRecordsAndRestoresThoseThatTheLogLacks() throws IOException {
-        PartitionQuarantine quarantine = readQuarantine(true);
+        PartitionQuarantine quarantine = readQuarantine(true, true);
 
         assertThat(quarantine.listReplacedRanges()).containsExactly(new PartitionQuarantine.RemovedRange(1, 1, 3));
         assertThat(quarantine.getFileLocations()).hasSize(1);
@@ -52,14 +52,19 @@ final class ReplacedRecordsTest {
     }
 
     @Test
+    void deletedRecordsAreNotRestoredAfterOrdinaryForcedElection() {
+        assertThat(readQuarantine(true, false).listBatches()).isEmpty();
+    }
+
+    @Test
     void topicWithoutUploadsHasNoReplacedRecords() {
-        PartitionQuarantine quarantine = readQuarantine(false);
+        PartitionQuarantine quarantine = readQuarantine(false, true);
 
         assertThat(quarantine.listReplacedRanges()).isEmpty();
         assertThat(quarantine.listBatches()).isEmpty();
     }
 
-    private static PartitionQuarantine readQuarantine(boolean hasUploads) {
+    private static PartitionQuarantine readQuarantine(boolean hasUploads, boolean restored) {
         return new PartitionQuarantine(
                 new ReplicaState(
                         new PartitionId(new UUID(1, 1), 0),
@@ -69,7 +74,10 @@ final class ReplacedRecordsTest {
                         3,
                         new LogPosition(5, 3),
                         0),
-                new OffsetGaps(List.of(new OffsetGap(5, 3, 1_000, 1))),
+                new OffsetGaps(
+                        restored
+                                ? List.of(new OffsetGap(4, 3, 500, 1, false, true), new OffsetGap(5, 3, 1_000, 1))
+                                : List.of(new OffsetGap(5, 3, 1_000, 1))),
                 hasUploads,
                 List.of(new RestorePlanTest.InMemoryFile(
                         List.of(createBatch(0, "deleted"), createBatch(1, "lost"), createBatch(2, "uploaded")))));
