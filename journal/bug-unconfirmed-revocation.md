@@ -19,3 +19,13 @@ For that, a password change names the credentials that it replaces.
 **Test.** `RevocationsTest`.
 
 **Cost.** While a machine is off without an exit report, each revocation takes 2.5 s and reports an error, although it holds on all other brokers.
+
+## A repeated deletion
+
+An independent tester, a model, saw a repeated `user delete` report "the user does not exist" while a broker still had the user (`revocation-probes`).
+The command stopped at its lookup, and a broker refused the deletion of an absent credential without asking the controller.
+
+The command now sends the deletion, and the broker first awaits the confirmation, as for an ACL filter that matches nothing. So `RESOURCE_NOT_FOUND` means that no broker has the credential.
+Success for an absent user was rejected: it differs from Kafka, and would hide a mistyped name.
+
+**Tests.** `SaslTest.reportsAbsentCredentialOnlyOnceAllBrokersHaveConfirmed`, `DeploymentTest.managesUsersWithoutLoggingPasswords`.

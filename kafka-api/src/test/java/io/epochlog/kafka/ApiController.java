@@ -29,6 +29,7 @@ public final class ApiController extends ScriptedController {
     public final Map<Integer, LineageEntry> lineageByEpoch = new HashMap<>();
 
     public long nextProducerId = 1_000;
+    public ControllerReply aclChangeReply = new ControllerReply.Success();
 
     ApiController(Simulation simulation) {
         super(simulation);
@@ -112,6 +113,9 @@ public final class ApiController extends ScriptedController {
             }
             case ControllerRequest.ListReassignments _ -> {
                 return new ControllerReply.OriginalAssignments(Map.of());
+            }
+            case ControllerRequest.AlterAcls _ -> {
+                return aclChangeReply;
             }
             case ControllerRequest.DeleteTopic deletion ->
                 commitRecords(List.of(new MetadataRecord.RemoveTopic(deletion.topicId())));

@@ -149,6 +149,14 @@ class DeploymentTest {
                     .hasCauseInstanceOf(SaslAuthenticationException.class);
         }
 
+        CommandResult repetition = FIXTURE.runCommandInJvm(
+                "user",
+                "delete",
+                "billing",
+                "--command-config=" + cluster.getSecurity().getClientConfigFile());
+        assertThat(repetition.exitCode()).isOne();
+        assertThat(repetition.errorOutput()).contains("user=billing has no stored credential");
+
         waitForMessage("set the password of user=billing");
         waitForMessage("delete user=billing");
         assertThat(readMessages()).noneMatch(message -> message.contains("battery-staple") || message.contains("salt"));

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialAlteration;
 import org.apache.kafka.clients.admin.UserScramCredentialDeletion;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.common.errors.ResourceNotFoundException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -106,13 +107,30 @@ public final class UserCommand {
 
         @Override
         protected void runCommand(Admin admin) throws ExecutionException, InterruptedException {
-            List<UserScramCredentialAlteration> deletions =
-                    admin.describeUserScramCredentials(List.of(name)).description(name).get().credentialInfos().stream()
-                            .<UserScramCredentialAlteration>map(
-                                    info -> new UserScramCredentialDeletion(name, info.mechanism()))
-                            .toList();
+            List<UserScramCredentialAlteration> deletions = listMechanisms(admin).stream()
+                    .<UserScramCredentialAlteration>map(mechanism -> new UserScramCredentialDeletion(name, mechanism))
+                    .toList();
             admin.alterUserScramCredentials(deletions).all().get();
             output.print(Map.of("deleted", name), () -> "Deleted user " + Table.formatCell(name) + ".");
+        }
+
+        /** Returns all mechanisms for an unknown user, because only a deletion reports the brokers that still have it. */
+        private List<ScramMechanism> listMechanisms(Admin admin) throws ExecutionException, InterruptedException {
+            try {
+                return admin
+                        .describeUserScramCredentials(List.of(name))
+                        .description(name)
+                        .get()
+                        .credentialInfos()
+                        .stream()
+                        .map(ScramCredentialInfo::mechanism)
+                        .toList();
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof ResourceNotFoundException) {
+                    return List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512);
+                }
+                throw e;
+            }
         }
     }
 }

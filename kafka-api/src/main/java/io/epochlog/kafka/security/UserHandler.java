@@ -82,6 +82,11 @@ public final class UserHandler {
                 ApiError error = imageCurrent ? findError(userName, change) : ApiError.CONTROLLER_UNREACHABLE;
                 if (error != null) {
                     errorHandler.accept(error);
+                    if (error.error() == Errors.RESOURCE_NOT_FOUND) {
+                        // The request can repeat an unconfirmed deletion. The removal of no ACL waits for all brokers.
+                        forwarder.forwardChange(
+                                new ControllerRequest.AlterAcls(List.of(), false), barrier, errorHandler);
+                    }
                     return;
                 }
                 ControllerRequest.AlterUser alteration = createAlteration(userName, change);
@@ -171,7 +176,8 @@ public final class UserHandler {
             if (!context.getImage().getSecurity().getVerifiers(userName).containsKey(mechanismName)) {
                 return new ApiError(
                         Errors.RESOURCE_NOT_FOUND,
-                        "user=" + userName + " has no credential for mechanism=" + mechanismName);
+                        "user=" + userName + " has no stored credential for mechanism=" + mechanismName
+                                + " on any broker");
             }
         }
         if (context.settings().security().bootstrapUsers().containsKey(userName)

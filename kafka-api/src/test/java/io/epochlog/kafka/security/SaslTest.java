@@ -10,6 +10,8 @@ import io.epochlog.kafka.sasl.SecuritySettings;
 import io.epochlog.kafka.session.KafkaApiSettings;
 import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.Topic;
+import io.epochlog.metadata.control.ControllerError;
+import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.security.ScramVerifier;
 import io.epochlog.metadata.setting.TopicConfig;
 import java.nio.ByteBuffer;
@@ -212,6 +214,20 @@ class SaslTest {
                         sendToken(newPlain, ScramFormatter.toBytes("\0admin\0new"))))
                 .extracting(response -> Errors.forCode(response.errorCode()))
                 .containsExactly(Errors.SASL_AUTHENTICATION_FAILED, Errors.SASL_AUTHENTICATION_FAILED, Errors.NONE);
+    }
+
+    @Test
+    void reportsAbsentCredentialOnlyOnceAllBrokersHaveConfirmed() {
+        AlterUserScramCredentialsRequestData request = new AlterUserScramCredentialsRequestData()
+                .setDeletions(List.of(new ScramCredentialDeletion()
+                        .setName("alice")
+                        .setMechanism(ScramMechanism.SCRAM_SHA_256.type())));
+        cluster.controller.aclChangeReply =
+                new ControllerReply.Failure(ControllerError.TIMED_OUT, "brokers [2] have not confirmed it");
+        assertThat(alterUser(PASSWORD, request)).isEqualTo(Errors.REQUEST_TIMED_OUT);
+
+        cluster.controller.aclChangeReply = new ControllerReply.Success();
+        assertThat(alterUser(PASSWORD, request)).isEqualTo(Errors.RESOURCE_NOT_FOUND);
     }
 
     @Test
