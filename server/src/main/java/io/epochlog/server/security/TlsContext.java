@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -48,9 +49,13 @@ public final class TlsContext {
         credentials = source.credentials;
     }
 
-    /** Returns the subject of the other side's verified certificate, or null if it has sent none or TLS is off. */
+    /** Returns the subject of the other side's verified certificate, or null if it has sent none, its authority has expired, or TLS is off. */
     public static @Nullable String findRemoteSubject(Channel channel) {
         return findRemoteCertificate(channel)
+                .filter(_ -> !hasExpiredAuthority(
+                        listRemoteCertificates(channel),
+                        channel.attr(AUTHORITIES).get(),
+                        Instant.now()))
                 .map(certificate -> certificate.getSubjectX500Principal().getName())
                 .filter(subject -> !subject.isEmpty())
                 .orElse(null);
@@ -65,15 +70,30 @@ public final class TlsContext {
         if (chain.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        Stream<X509Certificate> issuers = channel.attr(AUTHORITIES).get().stream()
-                .filter(authority -> authority
-                        .getSubjectX500Principal()
-                        .equals(chain.getLast().getIssuerX500Principal()));
-        return Stream.concat(chain.stream(), issuers)
+        return Stream.concat(
+                        chain.stream(),
+                        findAuthority(chain, channel.attr(AUTHORITIES).get()).stream())
                 .mapToLong(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
                 .filter(expiryMs -> expiryMs >= nowMs)
                 .min()
                 .orElse(nowMs);
+    }
+
+    /** The JDK's validation ignores the dates of a trusted certificate. */
+    static boolean hasExpiredAuthority(List<X509Certificate> chain, List<X509Certificate> authorities, Instant now) {
+        return findAuthority(chain, authorities)
+                .filter(authority -> authority.getNotAfter().toInstant().isBefore(now))
+                .isPresent();
+    }
+
+    /** Of a renewed authority's certificates, it returns the one that expires last. */
+    private static Optional<X509Certificate> findAuthority(
+            List<X509Certificate> chain, List<X509Certificate> authorities) {
+        return authorities.stream()
+                .filter(authority -> authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()))
+                .max(Comparator.comparing(authority -> authority.getNotAfter().toInstant()));
     }
 
     /** Returns what to log if {@code cause} is an error in the TLS stream, and null otherwise. */

@@ -1,5 +1,6 @@
 package io.epochlog.server.security;
 
+import static io.epochlog.server.config.SecurityCatalog.CLIENT_CA_FILE;
 import static io.epochlog.server.config.SecurityCatalog.CLIENT_CERTIFICATE_FILE;
 import static io.epochlog.server.config.SecurityCatalog.CLIENT_KEY_FILE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +184,22 @@ class TlsFilesTest {
 
         assertThat(expiry.time()).isBefore(Instant.now().plus(Duration.ofDays(2)));
         assertThat(expiry.file()).endsWith(authority + ".pem");
+    }
+
+    @Test
+    void authorityOfClientExpiresUnlessItIsRenewed() throws Exception {
+        createAllFiles(P_256);
+        List<X509Certificate> authorities = new ArrayList<>(createFiles().readChain(CLIENT_CA_FILE));
+        Instant expiry = authorities.getFirst().getNotAfter().toInstant();
+        List<X509Certificate> chain = readClientChain();
+
+        assertThat(TlsContext.hasExpiredAuthority(chain, authorities, expiry)).isFalse();
+        assertThat(TlsContext.hasExpiredAuthority(chain, authorities, expiry.plusSeconds(1)))
+                .isTrue();
+        createCertificate("client-ca", P_256, "-days 100");
+        authorities.addAll(createFiles().readChain(CLIENT_CA_FILE));
+        assertThat(TlsContext.hasExpiredAuthority(chain, authorities, expiry.plusSeconds(1)))
+                .isFalse();
     }
 
     @Test
