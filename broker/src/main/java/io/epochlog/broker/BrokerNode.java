@@ -104,9 +104,11 @@ public final class BrokerNode {
     /**
      * Closes an idle client connection for a new one, and returns whether shard 0 had one. Otherwise the caller refuses the new one,
      * and another shard closes one for the client's next attempt.
+     *
+     * @param principal the only one whose connections may be closed, or null for any
      */
-    public boolean evictIdleConnection() {
-        return clientLoad.evictIdleConnection();
+    public boolean evictIdleConnection(@Nullable String principal) {
+        return clientLoad.evictIdleConnection(principal);
     }
 
     /** Hands over leaderships, leaves ISRs and stops serving, then runs {@code onReady} to end the process. */

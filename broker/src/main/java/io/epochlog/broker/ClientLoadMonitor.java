@@ -6,6 +6,7 @@ import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.runtime.EventLoop;
 import java.util.Iterator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Frees connections on a full broker, and sends the {@link ClientLoadReport}. Confined to the thread of shard 0. */
 final class ClientLoadMonitor {
@@ -50,10 +51,10 @@ final class ClientLoadMonitor {
     }
 
     /** See {@link BrokerNode#evictIdleConnection}. */
-    boolean evictIdleConnection() {
-        boolean evicted = shards.getShard(0).getKafkaApi().evictIdleSession();
+    boolean evictIdleConnection(@Nullable String principal) {
+        boolean evicted = shards.getShard(0).getKafkaApi().evictIdleSession(principal);
         if (!evicted) {
-            evictOnNextShard(shards.getShards().tailMap(1).values().iterator());
+            evictOnNextShard(shards.getShards().tailMap(1).values().iterator(), principal);
         }
         return evicted;
     }
@@ -70,15 +71,15 @@ final class ClientLoadMonitor {
         connectionsRefused = true;
     }
 
-    private void evictOnNextShard(Iterator<BrokerShard> remainingShards) {
+    private void evictOnNextShard(Iterator<BrokerShard> remainingShards, @Nullable String principal) {
         if (!remainingShards.hasNext()) {
             recordRefusal();
             return;
         }
         BrokerShard shard = remainingShards.next();
         shard.getRuntime().loop().execute(() -> {
-            if (!shard.getKafkaApi().evictIdleSession()) {
-                loop.execute(() -> evictOnNextShard(remainingShards));
+            if (!shard.getKafkaApi().evictIdleSession(principal)) {
+                loop.execute(() -> evictOnNextShard(remainingShards, principal));
             }
         });
     }

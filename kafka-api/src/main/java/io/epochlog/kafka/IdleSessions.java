@@ -9,8 +9,11 @@ import io.epochlog.runtime.Metrics;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the connections of one shard that a full broker closes, one for each new connection: each disconnect makes a Java client
@@ -40,6 +43,7 @@ final class IdleSessions {
     private final SessionRegistry sessions;
     private final Metrics.Counter evictions;
     private final Queue<Session> candidates = new ArrayDeque<>();
+    private final Map<String, Queue<Session>> candidatesByPrincipal = new HashMap<>();
     private boolean ranked;
 
     IdleSessions(NodeRuntime runtime, SessionRegistry sessions) {
@@ -51,23 +55,25 @@ final class IdleSessions {
                         "Idle client connections closed for new ones at client.max.connections");
     }
 
-    boolean evictSession() {
+    boolean evictSession(@Nullable String principal) {
         long maxIdleStartMs = loop.getMonotonicMs() - MIN_IDLE_MS;
         if (!ranked) {
             ranked = true;
             loop.scheduleMs(RANKING_INTERVAL_MS, () -> {
                 ranked = false;
                 candidates.clear();
+                candidatesByPrincipal.clear();
             });
             Stream.concat(sessions.listSessions().stream(), sessions.listSilentSessions().stream())
                     .filter(session -> !session.getProfile().hasBehavior(ClientBehavior.HANGS_AFTER_DISCONNECT))
                     .map(session -> new Candidate(session, classifyClient(session), session.getIdleStartMs()))
                     .filter(candidate -> candidate.idleStartMs() <= maxIdleStartMs)
                     .sorted(EVICTION_ORDER)
-                    .forEach(candidate -> candidates.add(candidate.session()));
+                    .forEach(candidate -> addCandidate(candidate.session()));
         }
-        while (!candidates.isEmpty()) {
-            Session session = candidates.remove();
+        Queue<Session> queue = principal == null ? candidates : candidatesByPrincipal.get(principal);
+        while (queue != null && !queue.isEmpty()) {
+            Session session = queue.remove();
             if (session.getIdleStartMs() <= maxIdleStartMs) {
                 evictions.increment();
                 session.closeConnection();
@@ -75,6 +81,17 @@ final class IdleSessions {
             }
         }
         return false;
+    }
+
+    /** A session that is evicted through one queue is closed, and so no longer idle for the other. */
+    private void addCandidate(Session session) {
+        candidates.add(session);
+        String principal = session.getAuthentication().findPrincipal();
+        if (principal != null) {
+            candidatesByPrincipal
+                    .computeIfAbsent(principal, _ -> new ArrayDeque<>())
+                    .add(session);
+        }
     }
 
     private static ClientKind classifyClient(Session session) {

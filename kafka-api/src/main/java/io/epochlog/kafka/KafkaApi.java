@@ -79,6 +79,7 @@ import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Kafka protocol of one shard. Shard 0 accepts all connections and serves all APIs; the others serve those of the data path.
@@ -195,10 +196,10 @@ public final class KafkaApi {
         return sessions.closeSessions(maxCount);
     }
 
-    /** Closes the idle connection that is least likely to be used again, and returns whether there was one. */
-    public boolean evictIdleSession() {
+    /** Closes the idle connection, of {@code principal} unless that is null, that is least likely to be used again, and returns whether there was one. */
+    public boolean evictIdleSession(@Nullable String principal) {
         try {
-            return idleSessions.evictSession();
+            return idleSessions.evictSession(principal);
         } catch (RuntimeException failure) {
             context.failureGuard().containUnlessStateIsAffected("close an idle connection", failure);
             return false;

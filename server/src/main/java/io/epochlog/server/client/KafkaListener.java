@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,7 @@ public final class KafkaListener {
 
     private Function<Channel, Runnable> connectionTracker = _ -> () -> {};
     private final List<Channel> listenerChannels = new CopyOnWriteArrayList<>();
-    private BooleanSupplier idleConnectionEvictor = () -> false;
+    private IdleConnectionEvictor idleConnectionEvictor = _ -> false;
     private int connectionCount;
     private int nextLoopIndex;
     private final int acceptingLoopCount;
@@ -110,8 +109,13 @@ public final class KafkaListener {
         connectionTracker = tracker;
     }
 
-    /** Sets what closes an idle connection at the limit, and returns whether it has. Call before {@link #bindPort}. */
-    public void setIdleConnectionEvictor(BooleanSupplier evictor) {
+    public interface IdleConnectionEvictor {
+        /** Closes an idle connection, of {@code principal} unless that is null, and returns whether there was one. */
+        boolean evictConnection(@Nullable String principal);
+    }
+
+    /** Call before {@link #bindPort}. */
+    public void setIdleConnectionEvictor(IdleConnectionEvictor evictor) {
         idleConnectionEvictor = evictor;
     }
 
@@ -185,10 +189,10 @@ public final class KafkaListener {
         shares.removeLink(link);
     }
 
-    /** As at the limit itself, a connection beyond its principal's share can replace an idle one. */
+    /** A connection beyond its principal's share can replace an idle one of the same principal. */
     private boolean admitPrincipal(SessionLink link, String principal) {
         shares.removeLink(link);
-        if (shares.isShareExhausted(principal) && !idleConnectionEvictor.getAsBoolean()) {
+        if (shares.isShareExhausted(principal) && !idleConnectionEvictor.evictConnection(principal)) {
             rejections.increment();
             log.logWarning(
                     "Refusing the connection from %s: principal=%s has connectionCount=%d, and the rest of client.max.connections=%d is in use or reserved for other principals"
@@ -208,7 +212,7 @@ public final class KafkaListener {
     /** The evicted connection closes a moment later, on its own loop, and counts until then. */
     private boolean evictConnection() {
         return connectionCount < limits.maxConnections() + MAX_CLOSING_COUNT
-                && (evictRefusedLink() || evictUnauthenticatedLink() || idleConnectionEvictor.getAsBoolean());
+                && (evictRefusedLink() || evictUnauthenticatedLink() || idleConnectionEvictor.evictConnection(null));
     }
 
     private boolean evictRefusedLink() {

@@ -394,7 +394,7 @@ class KafkaListenerTest {
                     links.add(link);
                     return new EchoSession(link, events::add);
                 });
-        listener.setIdleConnectionEvictor(() -> {
+        listener.setIdleConnectionEvictor(_ -> {
             links.stream()
                     .filter(link -> !link.hasPendingInput())
                     .findFirst()

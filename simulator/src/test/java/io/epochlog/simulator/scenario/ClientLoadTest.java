@@ -176,7 +176,7 @@ final class ClientLoadTest {
     private static void acceptAtLimit(ClusterScenario scenario, int connectionCount) {
         SimulatedBroker broker = scenario.getBroker(A);
         for (int count = 0; count < connectionCount; count++) {
-            broker.runtime().loop().execute(broker.node()::evictIdleConnection);
+            broker.runtime().loop().execute(() -> broker.node().evictIdleConnection(null));
             scenario.runForMs(1_000);
         }
     }
