@@ -20,4 +20,5 @@ Connections between nodes stay open. A node keeps them through a renewal, so clo
 
 An independent tester, a model, saw its clients disconnected and then served again (`expired-authority-accepted-after-reconnect`). The JDK ignores the dates of a trusted certificate.
 Such a client now has no principal. If the CA file also has a renewed certificate of the same subject, its expiry counts. Nodes still accept each other, since refusing would stop the cluster.
-**Test:** `TlsFilesTest.authorityOfClientExpiresUnlessItIsRenewed`.
+
+**Tests.** `TlsFilesTest.authorityOfClientExpiresUnlessItIsRenewed`, `trustedIntermediateAuthorityExpires`.

@@ -26,3 +26,18 @@ With a limit of 100, the three remaining slots did not hold all five, and KafkaJ
 **Cost.** One user gets 97% of the connections, and its refusal now follows the handshakes. Its offsets get 97% of a share.
 
 **Limits.** About three users together can still use everything. Offsets of open transactions, transactional IDs and assignments are not attributed.
+
+## A user took the reserved connections
+
+An independent tester, a model, saw one user reach 329 of 330 connections, while another's producers timed out (`one-user-takes-reserved-connections`).
+A connection beyond its principal's share evicted any idle one, whose client then reconnected into the reserve. It now evicts only one that counts towards the same share.
+
+**Test.** `SaslTest.userBeyondItsShareEvictsOnlyItsOwnAdmittedConnections`.
+
+**Open.** The same tester saw one user's refusals make the broker shed its leaderships (`ClientLoadTest.refusalsBeyondShareOfOneUserStartNoShedding`).
+A principal is refused only once 97% of the limit is in use. Both options were rejected by reading, and neither was built:
+
+| Option | Verdict |
+|---|---|
+| Do not count these refusals | With authentication they are nearly the only ones, so a full broker would refuse the main job indefinitely |
+| Count them only while no other principal is connected | One monitoring client would have the same effect |

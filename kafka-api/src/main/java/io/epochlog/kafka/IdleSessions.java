@@ -87,7 +87,8 @@ final class IdleSessions {
     private void addCandidate(Session session) {
         candidates.add(session);
         String principal = session.getAuthentication().findPrincipal();
-        if (principal != null) {
+        // Closing a connection that has not been admitted would free nothing of its principal's share.
+        if (principal != null && session.getAuthentication().isAdmitted()) {
             candidatesByPrincipal
                     .computeIfAbsent(principal, _ -> new ArrayDeque<>())
                     .add(session);

@@ -45,19 +45,6 @@ class IdleSessionsTest {
     }
 
     @Test
-    void principalBeyondItsShareEvictsOnlyItsOwnConnections() {
-        TestClient client = connectAndRequestMetadata();
-        cluster.simulation.runForMs(6_000);
-        KafkaApi api = cluster.getBroker(1).api();
-
-        assertThat(api.evictIdleSession("User:reports")).isFalse();
-        assertThat(api.evictIdleSession("User:ANONYMOUS")).isTrue();
-        assertThat(evictSession()).isFalse();
-        cluster.simulation.runForMs(10);
-        assertThat(client.closed).isTrue();
-    }
-
-    @Test
     void keepsConnectionOfClientThatHangsAfterDisconnect() {
         TestClient client = cluster.connectClient(1);
         client.clientId = "kafka-python-producer-1";

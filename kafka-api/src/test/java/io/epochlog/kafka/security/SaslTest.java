@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.Scra
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
 import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -153,6 +154,25 @@ class SaslTest {
         laterClient.sendRequest(Requests.createMetadata());
         assertThat(earlierClient.awaitResponse()).isFalse();
         assertThat(laterClient.awaitResponse()).isTrue();
+    }
+
+    @Test
+    void userBeyondItsShareEvictsOnlyItsOwnAdmittedConnections() {
+        putUser("alice", SecuritySettings.createVerifiers("secret"));
+        TestClient notAdmitted = connectUser("alice", "secret");
+        TestClient other = connectUser("admin", PASSWORD);
+        TestClient admitted = connectUser("alice", "secret");
+        Stream.of(other, admitted)
+                .forEach(client -> client.callApi(new MetadataRequestData(), MetadataResponseData.class));
+        cluster.simulation.runForMs(6_000);
+
+        assertThat(cluster.getBroker(1).api().evictIdleSession("User:alice")).isTrue();
+        assertThat(cluster.getBroker(1).api().evictIdleSession("User:alice")).isFalse();
+
+        cluster.simulation.runForMs(10);
+        assertThat(List.of(notAdmitted, other, admitted))
+                .extracting(client -> client.closed)
+                .containsExactly(false, false, true);
     }
 
     @Test

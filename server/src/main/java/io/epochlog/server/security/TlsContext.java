@@ -86,13 +86,13 @@ public final class TlsContext {
                 .isPresent();
     }
 
-    /** Of a renewed authority's certificates, it returns the one that expires last. */
+    /** Returns the trusted issuer that expires last, since an authority can be renewed, and can be an intermediate one. */
     private static Optional<X509Certificate> findAuthority(
             List<X509Certificate> chain, List<X509Certificate> authorities) {
         return authorities.stream()
-                .filter(authority -> authority
-                        .getSubjectX500Principal()
-                        .equals(chain.getLast().getIssuerX500Principal()))
+                .filter(authority -> chain.stream()
+                        .map(X509Certificate::getIssuerX500Principal)
+                        .anyMatch(authority.getSubjectX500Principal()::equals))
                 .max(Comparator.comparing(authority -> authority.getNotAfter().toInstant()));
     }
 

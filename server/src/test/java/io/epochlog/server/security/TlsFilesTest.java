@@ -203,6 +203,21 @@ class TlsFilesTest {
     }
 
     @Test
+    void trustedIntermediateAuthorityExpires() throws Exception {
+        createAllFiles(P_256);
+        createCertificate("root-ca", P_256, "");
+        createCertificate("client-ca", P_256, "-CA root-ca.pem -CAkey root-ca.key");
+        issueCertificate("client", "client-ca", P_256, "");
+        X509Certificate intermediate = createFiles().readChain(CLIENT_CA_FILE).getFirst();
+
+        assertThat(TlsContext.hasExpiredAuthority(
+                        List.of(readClientChain().getFirst(), intermediate),
+                        List.of(intermediate),
+                        intermediate.getNotAfter().toInstant().plusSeconds(1)))
+                .isTrue();
+    }
+
+    @Test
     void reportsKeyThatBecomesReadableByAll() throws Exception {
         createAllFiles(P_256);
         TlsReloader reloader = loadSecurity().reloader();

@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a broker observes about its clients makes it shed leaderships. Times are virtual. */
 final class ClientLoadTest {
@@ -78,6 +79,23 @@ final class ClientLoadTest {
         }
 
         assertThat(countLedPartitions(scenario, A)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusalsBeyondShareOfOneUserStartNoShedding() {
+        long ledCount = Scenario.runSetUp(() -> {
+            ClusterScenario scenario = createScenario(1);
+            SimulatedBroker broker = scenario.getBroker(A);
+            assertThat(countLedPartitions(scenario, A)).isEqualTo(PARTITIONS_PER_BROKER);
+            for (int count = 0; count < 15; count++) {
+                broker.runtime().loop().execute(() -> broker.node().evictIdleConnection("User:reports"));
+                scenario.runForMs(1_000);
+            }
+            return countLedPartitions(scenario, A);
+        });
+
+        assertThat(ledCount).isEqualTo(PARTITIONS_PER_BROKER);
     }
 
     @Test
