@@ -20,15 +20,16 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 /**
  * Exits with 0 only if MirrorMaker has copied the last committed record of every partition on Kafka. Stop the producers first.
  *
- * <p>It reads each partition from the position that MirrorMaker has committed together with the copies.
+ * <p>It reads each partition from the position that MirrorMaker has committed together with the copies. It cannot see records that
+ * Kafka has deleted, nor a recreation of a topic that has since passed that position.
  *
  * <p>Arguments: MirrorMaker's copy of config/clients/mirror-maker.properties, and optionally a regular expression for the topics.
  */
 public final class MigrationCheck {
     private static final String POSITIONS_TOPIC = "mm2-offsets.kafka.internal";
 
-    /** MirrorMaker's default. */
-    private static final String EXCLUDED_TOPICS = "mm2.*\\.internal|.*\\.replica|__.*";
+    /** By default MirrorMaker also omits the topics whose names end in ".replica", which this check reports. */
+    private static final String EXCLUDED_TOPICS = "mm2.*\\.internal|__.*";
 
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -52,10 +53,13 @@ public final class MigrationCheck {
                 throw new IllegalArgumentException("no topic on Kafka matches pattern=" + includedTopics);
             }
             consumer.assign(partitions);
-            consumer.beginningOffsets(partitions)
-                    .forEach((partition, startOffset) ->
-                            consumer.seek(partition, Math.max(startOffset, nextOffsets.getOrDefault(partition, 0L))));
-            readToEnd(consumer, fetchSourceEndOffsets(settings, partitions), record -> {
+            Map<TopicPartition, Long> endOffsets = fetchSourceEndOffsets(settings, partitions);
+            consumer.beginningOffsets(partitions).forEach((partition, startOffset) -> {
+                // A position above the end belongs to a deleted topic of the same name.
+                long nextOffset = nextOffsets.getOrDefault(partition, 0L);
+                consumer.seek(partition, nextOffset > endOffsets.get(partition) ? startOffset : Math.max(startOffset, nextOffset));
+            });
+            readToEnd(consumer, endOffsets, record -> {
                 TopicPartition partition = new TopicPartition(record.topic(), record.partition());
                 missingOffsets.putIfAbsent(partition.toString(), record.offset());
                 consumer.pause(List.of(partition));

@@ -11,3 +11,6 @@ Comparing record counts or end offsets cannot work: retention, compaction, marke
 
 **Tests.** `MirrorMakerTest.migratesRecordsSettingsAndConsumerOffsets` and `topicWithRefusedSettingIsNotCreatedWithDefaults`.
 **Limit.** MirrorMaker is recognized by its connector's default name. Under another name, or with `auto.create.topics.enable=true`, the topic is still created.
+
+A second tester passed the check with a source topic that was recreated while MirrorMaker was down, and with a topic named `charges.replica`, which MirrorMaker omits (`migration-check-passes-with-uncopied-topics`).
+Both are now reported. MirrorMaker stores no topic ID, so a recreated topic that has passed the old position is not. Only that script tests these cases.
