@@ -230,7 +230,7 @@ class DistributionTest {
     void serverRefusesTheJvmOptionsOfAnotherRole() throws IOException {
         Files.writeString(
                 directory.resolve("node.properties"),
-                "node.role=\\\n  controller\nnode.id=1000\ndata.directory=node.properties/data\ncontrollers=1000@127.0.0.1:9093\n");
+                "node.role=contr\\u006fller\nnode.id=1000\ndata.directory=node.properties/data\ncontrollers=1000@127.0.0.1:9093\n");
 
         runScript("./epochlog server --config node.properties").assertFailure(2, "selected broker.jvm-options");
     }
