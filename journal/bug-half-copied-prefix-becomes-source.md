@@ -21,3 +21,12 @@ Another independent tester, a model, found two (`forced-election-in-compacted-to
 |---|---|---|
 | Followers on 0.4.0 never joined | They still ask for committed batches | They join as before, so a mixed cluster keeps the original bug. Only the script shows this |
 | One batch was damaged on every replica, and the partition stayed offline | The copy stopped at it. I had accepted that, but it also blocked all reads and the documented remedy | The copy passes a range that the follower has marked as damaged too (`followersJoinForcedLeaderAlthoughNoReplicaHasOneBatchIntact`) |
+
+## The same loss through a recovery election
+
+That tester also restarted the forced leader during the copy (`deleted-key-returns-after-forced-leader-restarts`). All positions were equal, so the preferred replica won with its mixture.
+A replica now reports that it is still copying. Its report decides no election alone, and yields to a whole range (`forcedLeaderThatRestartsDuringPrefixCopyLeadsAgain`).
+
+**Wrong guesses.** That it suffices to prefer proven members: until the forced epoch commits, the earlier members stay in the recorded ISR, so the copying replica was proven itself.
+And that the base epoch identifies the forced leader: a restart before the next checkpoint loses it, so the last leader now counts as whole regardless.
+A copying replica still leads if the forced leader loses its disk or is declared lost.

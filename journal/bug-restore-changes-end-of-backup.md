@@ -23,3 +23,6 @@ OffsetForLeaderEpoch has no isolation level, and a recovery cannot tell a restor
 
 A later tester confirmed that with `BillingConsumer`, for snapshots of running brokers and for replicas that are restored under running controllers and forced to lead (`billing-charges-twice-after-other-restores`).
 Its suggestion, to judge by the position, does not work for OffsetForLeaderEpoch, which carries none.
+
+That tester also had consumers repeat up to 11 records after a backup under load (`restore-rewinds-settled-consumer`), because any difference between the replicas' ends selected the saved high watermark.
+The answer is now at least the shortest replica's end. The records above it are still repeated if the abandoned history kept them, which no node knows.

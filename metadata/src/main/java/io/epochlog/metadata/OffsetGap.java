@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploadsIgnored S19: the operator has preferred the elected log to the uploaded records that it lacks
  * @param restore R16: the election has removed no record, but the logs can be from a backup, whose cluster has used later offsets
  * @param tail of the log that a restore gap follows; null if all its records were committed and decided. Until an epoch starts, its
- *     stable offset is the common end of all replicas, or 0 if they differ
+ *     stable offset is the lowest end of all replicas, or 0 if their last epochs differ
  */
 public record OffsetGap(
         int epoch,

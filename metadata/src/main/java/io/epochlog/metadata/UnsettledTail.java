@@ -8,7 +8,7 @@ package io.epochlog.metadata;
  */
 public record UnsettledTail(long stableOffset, long openOffset) {
     /** The saved high watermark lags. But no clean election can have replaced a record that every replica had, up to {@code sharedEndOffset}. */
-    public UnsettledTail excludeSharedRecords(long sharedEndOffset, long logEndOffset) {
-        return sharedEndOffset >= logEndOffset ? new UnsettledTail(openOffset, openOffset) : this;
+    public UnsettledTail excludeSharedRecords(long sharedEndOffset) {
+        return new UnsettledTail(Math.max(stableOffset, Math.min(sharedEndOffset, openOffset)), openOffset);
     }
 }

@@ -251,16 +251,14 @@ public final class PartitionTransitions {
         long addedCount = Math.ceilDiv(missingCount, OffsetGap.OFFSET_INCREMENT) * OffsetGap.OFFSET_INCREMENT;
         return state.offsetGaps().stream()
                 .map(gap -> isPending.test(gap)
-                        ? gap.withEndOffset(gap.endOffset() + addedCount).withTail(selectTail(gap.tail(), tail, start))
+                        ? gap.withEndOffset(gap.endOffset() + addedCount).withTail(selectTail(gap.tail(), tail))
                         : gap)
                 .toList();
     }
 
     private static @Nullable UnsettledTail selectTail(
-            @Nullable UnsettledTail pending, @Nullable UnsettledTail reported, LineageEntry start) {
-        return pending == null || reported == null
-                ? null
-                : reported.excludeSharedRecords(pending.stableOffset(), start.startOffset());
+            @Nullable UnsettledTail pending, @Nullable UnsettledTail reported) {
+        return pending == null || reported == null ? null : reported.excludeSharedRecords(pending.stableOffset());
     }
 
     /** Until an epoch after a forced election has committed, successive leaders can begin its gap at different offsets. */

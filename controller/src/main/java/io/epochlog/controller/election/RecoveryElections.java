@@ -97,7 +97,8 @@ public final class RecoveryElections {
                         proposal.position(),
                         proposal.logLost(),
                         incomplete,
-                        proposal.continuous()));
+                        proposal.continuous(),
+                        proposal.copyingPrefix() && !isFirstMember(partition, sender)));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         if (UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
@@ -122,7 +123,7 @@ public final class RecoveryElections {
             completeElection(
                     batch,
                     partitionId,
-                    selectHighest(batch, partition, candidates),
+                    selectHighest(batch, partition, excludePrefixCopies(batch, partitionId, candidates)),
                     selectKind(batch.getState(), partitionId, partition, validReports));
         }
     }
@@ -184,10 +185,16 @@ public final class RecoveryElections {
                 && epoch > Math.max(partition.lastForcedEpoch(), lastStart == null ? -1 : lastStart.epoch());
     }
 
-    /** R8: a proven member has reported, or every replica has reported or is declared lost and one report is credible. */
+    /** R8: a proven member with a whole compacted range has reported, or every replica has reported or is declared lost and one report is credible. */
     private static boolean isDecidable(
             ControllerState state, PartitionId partitionId, PartitionState partition, List<Report> validReports) {
-        return hasProvenReport(state, partitionId, partition, validReports)
+        return hasProvenReport(
+                        state,
+                        partitionId,
+                        partition,
+                        validReports.stream()
+                                .filter(report -> !report.copyingPrefix())
+                                .toList())
                 || (listMissingReplicas(state, partition, validReports).isEmpty()
                         && validReports.stream()
                                 .anyMatch(report -> Credibility.isCredible(
@@ -228,6 +235,32 @@ public final class RecoveryElections {
                 && listMissingReplicas(state, partition, validReports).isEmpty()
                 && validReports.stream().filter(report -> !report.logLost()).count()
                         >= partition.getCombinedReplicas().size() - 1;
+    }
+
+    /** The last leader is first in the ISR. Its compacted range is the source, also if a restart has lost its base epoch. */
+    private static boolean isFirstMember(PartitionState partition, BrokerIncarnation sender) {
+        return !partition.isr().isEmpty() && partition.isr().getFirst().brokerId() == sender.brokerId();
+    }
+
+    /** R4: a partly copied compacted range yields to a whole one at the highest position, or in a proven member of the forced history. */
+    private static List<Report> excludePrefixCopies(
+            WriteBatch batch, PartitionId partitionId, List<Report> candidates) {
+        if (candidates.stream().noneMatch(Report::copyingPrefix)) {
+            return candidates;
+        }
+        PartitionState partition = batch.getPartition(partitionId);
+        LogPosition highest =
+                Collections.max(candidates.stream().map(Report::position).toList());
+        List<Report> wholeReports = candidates.stream()
+                .filter(report -> !report.copyingPrefix() && report.position().epoch() >= partition.lastForcedEpoch())
+                .filter(report -> report.position().equals(highest)
+                        || Credibility.isProven(
+                                batch.getState(),
+                                partitionId,
+                                partition,
+                                report.sender().brokerId()))
+                .toList();
+        return wholeReports.isEmpty() ? candidates : wholeReports;
     }
 
     /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
@@ -547,7 +580,8 @@ public final class RecoveryElections {
             LogPosition position,
             boolean logLost,
             boolean incomplete,
-            boolean continuous) {}
+            boolean continuous,
+            boolean copyingPrefix) {}
 
     private record IncompleteLog(BrokerIncarnation sender, int epoch) {}
 }

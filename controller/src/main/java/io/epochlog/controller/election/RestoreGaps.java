@@ -9,8 +9,8 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.runtime.FeatureVersion;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 
 /**
  * R16: a recovery cannot distinguish restarted brokers from restored ones, whose cluster has used later offsets since the backup. It assumes a
@@ -48,8 +48,8 @@ final class RestoreGaps {
         // The checkpoint is equal in all restores of one backup, and only the wall clock orders those.
         long ageMs = Math.floorMod(wallClockMs - image.getRetentionCheckpoint().timeMs(), MAX_AGE_MS);
         long sharedEndOffset = logEnds.size() == partition.replicas().size()
-                        && Set.copyOf(logEnds).size() == 1
-                ? logEnds.getFirst().offset()
+                        && logEnds.stream().map(LogPosition::epoch).distinct().count() == 1
+                ? Collections.min(logEnds).offset()
                 : 0;
         batch.addBarrier();
         batch.putPartition(

@@ -49,6 +49,7 @@ public sealed interface PartitionProposal {
      *
      * @param logLost whether the log lost data and has not rejoined the ISR since (R16)
      * @param continuous whether the sending process has been in the ISR of a started epoch, so that its log is not from a backup
+     * @param copyingPrefix whether the log has followed a forced leader, but may lack a part of its compacted range
      */
     @WireTag(3)
     record ReportPosition(
@@ -56,8 +57,14 @@ public sealed interface PartitionProposal {
             int epoch,
             LogPosition position,
             @Since(2) boolean logLost,
-            @Since(5) boolean continuous)
-            implements PartitionProposal {}
+            @Since(5) boolean continuous,
+            @Since(5) boolean copyingPrefix)
+            implements PartitionProposal {
+        public ReportPosition(
+                PartitionId partitionId, int epoch, LogPosition position, boolean logLost, boolean continuous) {
+            this(partitionId, epoch, position, logLost, continuous, false);
+        }
+    }
 
     /**
      * The leader of {@code epoch} reaches none of its followers or has a full disk, and asks that another live ISR member lead. In

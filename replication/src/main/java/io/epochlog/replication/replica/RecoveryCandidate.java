@@ -1,8 +1,10 @@
 package io.epochlog.replication.replica;
 
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.replication.common.ReplicationContext;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
 import java.util.List;
 
 /** R8: a replica of a leaderless partition. Its log is frozen, and it reports its position once that is durable. */
@@ -30,6 +32,15 @@ public final class RecoveryCandidate implements Role {
         context.proposals().withdrawProposal(log.getPartitionId());
     }
 
+    private boolean isCopyingPrefix() {
+        PartitionState state = context.controller().getImage().findPartition(log.getPartitionId());
+        CompactionState compaction = log.getCompaction().getState();
+        return state != null
+                && compaction.point() > log.getLogStartOffset()
+                && compaction.baseEpoch() < state.lastForcedEpoch()
+                && log.getEndPosition().epoch() >= state.lastForcedEpoch();
+    }
+
     private void reportPosition() {
         if (closed) {
             return;
@@ -39,7 +50,8 @@ public final class RecoveryCandidate implements Role {
                 epoch,
                 log.getEndPosition(),
                 context.controller().isLogLost(log.getPartitionId()),
-                context.continuousIds().contains(log.getPartitionId()));
+                context.continuousIds().contains(log.getPartitionId()),
+                isCopyingPrefix());
         if (OffsetsLogRebuild.isIncomplete(context, log)) {
             context.proposals()
                     .submitProposals(

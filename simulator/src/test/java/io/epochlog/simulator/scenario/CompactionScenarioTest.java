@@ -336,7 +336,23 @@ final class CompactionScenarioTest {
     }
 
     @Test
-    void followerJoinsOnlyAfterCopyingForcedLeadersPrefix() {
+    void forcedLeaderThatRestartsDuringPrefixCopyLeadsAgain() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        scenario.startBrokers(A, B);
+        int forcedEpoch = scenario.getState().epoch();
+        scenario.waitUntil(() -> scenario.getLog(A).getDurablePosition().epoch() == forcedEpoch);
+        assertThat(readRecords(A)).doesNotContain("a=1");
+
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_500);
+        scenario.recoverBrokers(C);
+        scenario.runForMs(4_000);
+
+        assertThat(List.of(A, B, C))
+                .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
+    }
+
+    private void forceLeaderWithRecordThatOthersHaveCompacted() {
         startCluster(WITHOUT_DELAYS);
         commitRecords(
                 A,
@@ -350,6 +366,11 @@ final class CompactionScenarioTest {
         scenario.runForMs(4_000);
         assertThat(readRecords(A)).doesNotContain("a=1");
         scenario.forceElection(2, C, A, B);
+    }
+
+    @Test
+    void followerJoinsOnlyAfterCopyingForcedLeadersPrefix() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
 
         scenario.startBrokers(A, B);
         scenario.waitUntil(() -> getIncarnation(A).equals(findIsrMember(A))
