@@ -22,3 +22,11 @@ those of `acks=0` and `request_percentage`, raise it to at most 11 s. The quota 
 A kafka-python 2.3.0 producer stalls for over 20 s after a pause of 130 ms, with and without this change; its sender does not consult `throttle_delay`.
 
 **Cost.** A short-lived client of an overdrawn quota now waits before its first response. Short-lived producers with `acks=0` still exceed a quota, as in Kafka.
+
+## Regression
+
+An independent tester, a model, had a Java producer connect during a debt of 3 s (`producer-stays-serialized-below-quota`). It stayed at 2 MB/s under a quota of 10 MB/s, with a growing latency.
+A queued connection starts one request at a time, and was admitted only without a next request, which a client with a backlog always has.
+
+It is now also admitted once half a second of the quota is unused. Without that margin, a client above its rate could start its whole backlog whenever the debt touches zero.
+**Test:** `UserQuotaTest.queuedConnectionWithBacklogIsAdmittedBelowItsQuota`.

@@ -61,7 +61,10 @@ final class QuotaMeters {
                 .chargeQuota(quota, amount, pauseEnforced, context.getLoop().getEventMs());
     }
 
-    /** Returns when a request that has served no pause may start. A {@code newConnection} takes over the earliest abandoned time. */
+    /**
+     * Returns when a request that has served no pause may start, which is {@link #BURST_MS} ago for an unused quota. A {@code
+     * newConnection} takes over the earliest abandoned time.
+     */
     long scheduleStart(Quota quota, boolean newConnection) {
         return getLedger().scheduleStart(quota, newConnection, context.getLoop().getEventMs());
     }
@@ -132,7 +135,7 @@ final class QuotaMeters {
         private synchronized long scheduleStart(Quota quota, boolean newConnection, long nowMs) {
             Debt debt = findDebt(quota, nowMs);
             if (debt == null) {
-                return nowMs;
+                return nowMs - BURST_MS;
             }
             debt.accessMs = nowMs;
             long dueMs = (long) (debt.repaymentMs - BURST_MS);

@@ -28,6 +28,9 @@ final class SessionThrottle {
     /** How long the transport may take to deliver the requests that waited during a pause. */
     private static final long QUEUE_DRAIN_MS = 1_000;
 
+    /** An admission starts all waiting requests, so it needs this much unused quota, which a client above its rate never leaves. */
+    private static final long BACKLOG_ADMISSION_MARGIN_MS = QuotaMeters.BURST_MS / 2;
+
     /** The changes that can undo what was written after their timeout. */
     private static final List<ApiKeys> CHANGE_APIS = List.of(
             ApiKeys.CREATE_TOPICS,
@@ -120,7 +123,8 @@ final class SessionThrottle {
                 return false;
             }
             startMs = meters.scheduleStart(quota, admission == Admission.NEW);
-            admission = startMs <= nowMs && exchange.getNext() == null ? Admission.ADMITTED : Admission.QUEUED;
+            long marginMs = exchange.getNext() == null ? 0 : BACKLOG_ADMISSION_MARGIN_MS;
+            admission = startMs + marginMs <= nowMs ? Admission.ADMITTED : Admission.QUEUED;
         }
         awaitedQuota = startMs > nowMs ? quota : null;
         if (awaitedQuota != null && !startReviewScheduled) {

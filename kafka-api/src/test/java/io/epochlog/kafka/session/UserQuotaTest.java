@@ -146,6 +146,24 @@ class UserQuotaTest {
         assertThat(storedBytes / 30).as("bytes per second").isLessThanOrEqualTo(3L * BYTES_PER_SECOND / 2);
     }
 
+    /** The followers' stall makes one request at a time slower than the quota. */
+    @Test
+    void queuedConnectionWithBacklogIsAdmittedBelowItsQuota() {
+        int pauseMs = measureThrottleTimeMs(connectUser(null));
+        int initialOffset = Math.toIntExact(getLogEndOffset());
+        TestClient client = connectUser(null);
+        for (int index = 0; index < 5; index++) {
+            client.sendRequest(Requests.createProduce(topic, 0, Requests.createBatch(initialOffset + index, 1, 10)));
+        }
+        cluster.simulation.runForMs(pauseMs - 100);
+        assertThat(getLogEndOffset()).isEqualTo(initialOffset);
+        List.of(2, 3).forEach(brokerId -> cluster.simulation.getNode(brokerId).stallLoops("", 900));
+
+        cluster.simulation.runUntil(() -> client.getResponseCount() >= 2, 5_000);
+
+        assertThat(getLogEndOffset()).isEqualTo(initialOffset + 5);
+    }
+
     @Test
     void removalOfQuotaStartsWaitingRequest() {
         measureThrottleTimeMs(connectUser(null));
