@@ -14,3 +14,10 @@ Older topics do not count against a round. A repeated or late report purges noth
 **Limits.** Hidden records, shortages of inodes and topics that were deleted in one log entry still use the doubling. A round writes at most 5,000 records.
 
 **Test.** `DiskStallsTest.emptyDeletedTopicsDoNotProlongFullDisk`.
+
+## Regression
+
+An independent tester, a model, slowed the removal of files (`purge-takes-all-topics-while-files-are-removed`). The purged log had left the store's list, but the shortage remained, so all 20 other topics counted as too small and were purged.
+The shortage now excludes deleted logs until a space check follows their cleanup. Meanwhile only the doubling continues, which is the exit if a cleanup never ends. A restart forgets those sizes.
+
+**Test.** `DiskStallsTest.slowRemovalOfPurgedTopicDoesNotPurgeAllSmallerOnes`.

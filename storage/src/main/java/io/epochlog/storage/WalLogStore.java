@@ -306,13 +306,14 @@ public final class WalLogStore implements LogStore {
 
     @Override
     public void deleteLog(PartitionId partitionId) {
-        if (logs.remove(partitionId) != null) {
+        PartitionLog log = logs.remove(partitionId);
+        if (log != null) {
+            long sizeBytes = log.getSizeBytes();
             journal.applyEntry(new WalEntry.DeleteLog(partitionId));
+            diskSpace.recordLogDeletion(sizeBytes, journal.getCheckpointer());
             if (isSpaceLow()) {
                 // R17: the controller purges further hidden topics until this store reports space.
                 journal.getCheckpointer().requestCheckpoint(() -> {});
-            } else {
-                journal.getCheckpointer().requestCleanup();
             }
         }
     }

@@ -170,32 +170,34 @@ final class DiskStallsTest {
             for (int index = 0; index < 64; index++) {
                 deleteTopic(scenario, scenario.cluster.createTopic("empty-" + index, 1, Map.of()));
             }
-            long reserveBytes = StorageSettings.TINY.diskReserveBytes();
-            Topic largeTopic = scenario.cluster.createTopic("large", 1, Map.of());
-            KafkaTestClient client = scenario.connectClient(
-                    largeTopic.partitions().getFirst().leader().brokerId());
-            for (int sequence = 0; sequence < 4 * reserveBytes / 8_000; sequence++) {
-                byte[] value = ByteBuffer.allocate(8_000)
-                        .putLong((Requests.PRODUCER_ID << 32) + sequence)
-                        .array();
-                MemoryRecords batch = MemoryRecords.withIdempotentRecords(
-                        Compression.NONE, Requests.PRODUCER_ID, (short) 0, sequence, new SimpleRecord(0, value));
-                assertThat(client.produceBatch(largeTopic, 0, batch).errorCode())
-                        .isZero();
-            }
-            deleteTopic(scenario, largeTopic);
+            deleteTopic(scenario, createLargeTopic(scenario));
             scenario.runForMs(3_000);
 
-            SimulatedDisk disk = scenario.getNode(A).getDisk();
-            disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2);
-            scenario.sendRecordToLeader();
-            scenario.waitUntil(() -> scenario.isDiskFull(A));
+            fillDisk(scenario);
             long startMs = scenario.simulation.getNowMs();
             scenario.simulation.runUntil(() -> !scenario.isDiskFull(A), 60_000);
             return scenario.simulation.getNowMs() - startMs;
         });
 
         assertThat(fullDurationMs).isLessThan(10_000);
+    }
+
+    @Test
+    void slowRemovalOfPurgedTopicDoesNotPurgeAllSmallerOnes() {
+        ClusterScenario scenario = new ClusterScenario();
+        Topic largeTopic = createLargeTopic(scenario);
+        deleteTopic(scenario, largeTopic);
+        for (int index = 0; index < 20; index++) {
+            deleteTopic(scenario, scenario.cluster.createTopic("empty-" + index, 1, Map.of()));
+        }
+        scenario.runForMs(3_000);
+        fillDisk(scenario);
+        scenario.getNode(A).stallLoops("storage-maintenance", 8_000);
+
+        scenario.simulation.runUntil(() -> !scenario.isDiskFull(A), 60_000);
+
+        assertThat(scenario.getImage().findTopic(largeTopic.id())).isNull();
+        assertThat(scenario.getImage().listHiddenTopics()).hasSizeGreaterThan(10);
     }
 
     /** The request timeout of the files in {@code config/clients} is 1,200 ms. */
@@ -222,6 +224,29 @@ final class DiskStallsTest {
         });
 
         assertThat(maxLatencyMs).isLessThan(1_200);
+    }
+
+    private static Topic createLargeTopic(ClusterScenario scenario) {
+        long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+        Topic largeTopic = scenario.cluster.createTopic("large", 1, Map.of());
+        KafkaTestClient client = scenario.connectClient(
+                largeTopic.partitions().getFirst().leader().brokerId());
+        for (int sequence = 0; sequence < 4 * reserveBytes / 8_000; sequence++) {
+            byte[] value = ByteBuffer.allocate(8_000)
+                    .putLong((Requests.PRODUCER_ID << 32) + sequence)
+                    .array();
+            MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, Requests.PRODUCER_ID, (short) 0, sequence, new SimpleRecord(0, value));
+            assertThat(client.produceBatch(largeTopic, 0, batch).errorCode()).isZero();
+        }
+        return largeTopic;
+    }
+
+    private static void fillDisk(ClusterScenario scenario) {
+        SimulatedDisk disk = scenario.getNode(A).getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + StorageSettings.TINY.diskReserveBytes() / 2);
+        scenario.sendRecordToLeader();
+        scenario.waitUntil(() -> scenario.isDiskFull(A));
     }
 
     private static void deleteTopic(ClusterScenario scenario, Topic topic) {

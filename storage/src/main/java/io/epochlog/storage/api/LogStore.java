@@ -94,7 +94,7 @@ public interface LogStore {
     /** Returns whether the disk is full, or soon will be. While it is, calls renew the measurement. */
     boolean isSpaceLow();
 
-    /** Returns how many more free bytes would end {@link #isSpaceLow}, unless inodes are short too. */
+    /** Returns how many more free bytes would end {@link #isSpaceLow} after the removal of deleted logs, unless inodes are short too. */
     long getSpaceShortageBytes();
 
     /** Returns the free space after the last write. */

@@ -7,6 +7,7 @@ import io.epochlog.storage.log.LogState;
 import io.epochlog.storage.log.StoreState;
 import java.io.IOException;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,24 @@ public final class DiskSpaceMonitor {
     private long lastCheckMs;
     private boolean checking;
 
+    /** The sums of the sizes of all deleted logs, of those whose files are removed, and of those that {@link #usableBytes} reflects. */
+    private long deletedBytes;
+
+    private long removedBytes;
+    private long measuredRemovedBytes;
+
+    /** The checkpoint for whose cleanup {@link #recordLogDeletion} last began to wait. */
+    private @Nullable LogRemoval lastRemoval;
+
+    private static final class LogRemoval {
+        final long earlierCheckpointCount;
+        long sizeBytes;
+
+        LogRemoval(long earlierCheckpointCount) {
+            this.earlierCheckpointCount = earlierCheckpointCount;
+        }
+    }
+
     /** Blocks for the first check. */
     public DiskSpaceMonitor(StoreContext context, StoreState state, TailCache cache, long walAddress)
             throws IOException {
@@ -65,15 +84,27 @@ public final class DiskSpaceMonitor {
 
     /** Returns whether less than twice the reserve is free. An idle store must then notice that space was freed, so this starts checks. */
     public boolean isSpaceLow() {
-        boolean low = getShortageBytes() > 0 || freeInodeCount / 2 < computeInodeReserve(state.getLogCount());
+        boolean low = usableBytes < 2 * reserveBytes || freeInodeCount / 2 < computeInodeReserve(state.getLogCount());
         if (low && getCheckDelayMs() > 0) {
             requestCheck();
         }
         return low;
     }
 
+    /** Returns the bytes that will still be missing once the files of the deleted logs are removed. */
     public long getShortageBytes() {
-        return Math.max(0, 2 * reserveBytes - usableBytes);
+        return Math.max(0, 2 * reserveBytes - usableBytes - (deletedBytes - measuredRemovedBytes));
+    }
+
+    /** Requests the cleanup that removes the files of a deleted log with {@code sizeBytes}. */
+    public void recordLogDeletion(long sizeBytes, Checkpointer checkpointer) {
+        if (lastRemoval == null || lastRemoval.earlierCheckpointCount != checkpointer.getStartedCount()) {
+            LogRemoval removal = new LogRemoval(checkpointer.getStartedCount());
+            checkpointer.awaitCleanup(() -> removedBytes += removal.sizeBytes);
+            lastRemoval = removal;
+        }
+        lastRemoval.sizeBytes += sizeBytes;
+        deletedBytes += sizeBytes;
     }
 
     public boolean isReserveExhausted() {
@@ -147,10 +178,11 @@ public final class DiskSpaceMonitor {
         checking = true;
         long startWalAddress = walAddress;
         long checkpointAddress = cache.getCheckpointedAddress();
-        context.writeWithRetry(
-                context.threads().getWalThread(),
-                this::measureFreeSpace,
-                space -> completeCheck(space, startWalAddress, checkpointAddress));
+        long startRemovedBytes = removedBytes;
+        context.writeWithRetry(context.threads().getWalThread(), this::measureFreeSpace, space -> {
+            measuredRemovedBytes = startRemovedBytes;
+            completeCheck(space, startWalAddress, checkpointAddress);
+        });
     }
 
     private FreeSpace measureFreeSpace() throws IOException {
