@@ -34,7 +34,22 @@ final class ListingEncoder {
     private final Writable output = new DataOutputStreamWritable(new DataOutputStream(openBlock));
     private int groupCount;
 
-    private record BlockFrame(List<byte[]> blocks, int sizeBytes) implements ResponseFrame {
+    /** @param throttleTimeIndex the position of {@code throttle_time_ms} in the first block, or -1 in a version without it */
+    private record BlockFrame(List<byte[]> blocks, int sizeBytes, int throttleTimeIndex) implements ResponseFrame {
+        @Override
+        public ResponseFrame tryAddThrottleTime(int throttleTimeMs) {
+            if (throttleTimeIndex < 0) {
+                return this;
+            }
+            List<byte[]> throttledBlocks = new ArrayList<>(blocks);
+            throttledBlocks.set(
+                    0,
+                    ByteBuffer.wrap(blocks.getFirst().clone())
+                            .putInt(throttleTimeIndex, throttleTimeMs)
+                            .array());
+            return new BlockFrame(throttledBlocks, sizeBytes, throttleTimeIndex);
+        }
+
         @Override
         public int getMaxSizeBytes() {
             return sizeBytes;
@@ -112,7 +127,9 @@ final class ListingEncoder {
         if (flexible) {
             header.writeUnsignedVarint(0); // No tagged fields in the header.
         }
+        int throttleTimeIndex = -1;
         if (exchange.getVersion() >= 1) {
+            throttleTimeIndex = header.buffer().position();
             header.writeInt(0); // throttle_time_ms
         }
         header.writeShort(Errors.NONE.code());
@@ -127,6 +144,6 @@ final class ListingEncoder {
         int sizeBytes = Math.toIntExact(headerBytes.remaining()
                 + blocks.stream().mapToLong(block -> block.length).sum());
         blocks.addFirst(Utils.toArray(headerBytes.putInt(0, sizeBytes - Integer.BYTES)));
-        return new BlockFrame(blocks, sizeBytes);
+        return new BlockFrame(blocks, sizeBytes, throttleTimeIndex);
     }
 }

@@ -2,7 +2,11 @@ package io.epochlog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.metadata.MetadataRecord;
+import io.epochlog.metadata.security.QuotaEntity;
+import io.epochlog.metadata.security.QuotaType;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -109,6 +113,24 @@ class GroupHandlerTest {
                 .extracting(ListGroupsResponseData.ListedGroup::groupId)
                 .isEqualTo(groupIds);
         assertThat(listing.released).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "5, true"})
+    void largeListingNamesPauseOfRequestQuota(int version, boolean expectedPause) {
+        TestClient client = connectClient("apache-kafka-java");
+        cluster.controller.commitRecords(List.of(new MetadataRecord.PutQuotas(
+                new QuotaEntity(QuotaEntity.Selector.ABSENT, QuotaEntity.Selector.selectName(client.clientId)),
+                Map.of(QuotaType.REQUEST_PERCENTAGE.getKey(), "0.0001"))));
+        cluster.simulation.runForMs(10);
+        client.sendRequest(new ListGroupsRequestData(), version);
+
+        completeGroupRequest(new FakeLargeListing(List.of("billing")));
+
+        ListGroupsResponseData response = client.receiveResponse(ListGroupsResponseData.class);
+        assertThat(response.throttleTimeMs() > 0).isEqualTo(expectedPause);
+        assertThat(response.errorCode()).isZero();
+        assertThat(response.groups()).hasSize(1);
     }
 
     /** sarama ignores the error code of a listing, and {@code rd_kafka_list_groups} overwrites it with that of a later response. */

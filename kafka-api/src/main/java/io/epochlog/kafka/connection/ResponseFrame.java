@@ -20,4 +20,9 @@ public interface ResponseFrame extends Prefetchable {
     default @Nullable List<byte[]> encodeSharedBlocks() {
         return null;
     }
+
+    /** Returns this response with {@code throttleTimeMs}, or null if only parsing it can set that. */
+    default @Nullable ResponseFrame tryAddThrottleTime(int throttleTimeMs) {
+        return null;
+    }
 }

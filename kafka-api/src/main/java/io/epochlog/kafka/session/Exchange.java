@@ -278,6 +278,10 @@ public final class Exchange implements Runnable, Prefetchable {
 
     /** Returns {@code frame} with {@code throttle_time_ms} set. Decoding it is slow, but the quota bounds how often that happens. */
     ResponseFrame addThrottleTime(ResponseFrame frame, int throttleTimeMs) {
+        ResponseFrame throttledFrame = frame.tryAddThrottleTime(throttleTimeMs);
+        if (throttledFrame != null) {
+            return throttledFrame;
+        }
         // ApiVersions can be answered in another version, and SASL in raw tokens.
         if (!ApiKeys.hasId(apiKey)
                 || apiKey == ApiKeys.API_VERSIONS.id
