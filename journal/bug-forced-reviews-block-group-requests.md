@@ -22,3 +22,14 @@ request's exception handling. Any exception there now means that the request wai
 
 The same tester got successful listings with 6% of the groups just after `topic undelete` (`listing-omits-groups-after-undeletion`): a listing now precedes the review, and groups with only hidden offsets had left the table.
 It now includes the groups whose hidden topic has returned. **Test:** `PostponedReviewTest.listingIncludesGroupsThatPostponedReviewWillRestore`.
+
+It also saw a killed member keep its partitions for 34 s with a session timeout of 6 s (`dead-member-stays-during-topic-changes`): the pauses of the session clock added up. The clock no longer stops. A due timeout waits only for
+the requests that were held before its deadline, and 2 s more for the heartbeats behind them. Pausing only the request's group would miss clients that share a connection, and a monitor of that group would still stop its clock. **Test:** `SessionClockTest`.
+
+Three of its leads, from reading, were right:
+
+| Fault | Fix | Test |
+|---|---|---|
+| The review that a transactional commit ran also ran the operations that waited for space in the next write. A later commit overtook it, and the group got the earlier offset. The transaction's end has the same path | The commit is resubmitted ahead of them | `TransactionalReviewOrderTest` |
+| Above 75% of the offset memory, a group whose only topic was deleted was refused as new | A deletion marker shows that it exists | `MemoryLimitTest.groupWhoseOnlyTopicIsHiddenIsNotNew` |
+| A listing of over 1,000 groups had no `throttle_time_ms` | It is written into the first block | `GroupHandlerTest.largeListingNamesPauseOfRequestQuota` |

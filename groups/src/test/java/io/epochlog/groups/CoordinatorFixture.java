@@ -343,13 +343,17 @@ public final class CoordinatorFixture {
     }
 
     public ApiMessage callTransactionApi(ApiMessage request, int version) {
+        return awaitResponse(sendTransactionRequest(request, version));
+    }
+
+    CompletableFuture<ApiMessage> sendTransactionRequest(ApiMessage request, int version) {
         TransactionConnection connection = new TransactionConnection(
                 createContext(ApiKeys.forId(request.apiKey()), (short) version), new CompletableFuture<>());
         runtime.loop()
                 .execute(() -> coordinator
                         .getTransactionService()
                         .handleRequest(request, PartialFakes.adaptTo(TransactionService.Client.class, connection)));
-        return awaitResponse(connection.response());
+        return connection.response();
     }
 
     public <T> T awaitResponse(CompletableFuture<T> response) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
 import io.epochlog.groups.log.OffsetsLogFormat;
+import io.epochlog.metadata.setting.TopicConfig;
 import io.epochlog.testkit.ExpectedFailures;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -80,6 +81,20 @@ class MemoryLimitTest {
         fixture.deleteTopic("wide");
         assertThat(fixture.getHeartbeatError(CoordinatorFixture.createJoin("new", "member")))
                 .isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void groupWhoseOnlyTopicIsHiddenIsNotNew() {
+        OffsetClient client = new OffsetClient(fixture, "billing", "events", fixture.createTopic("events", 1));
+        assertThat(client.commitOffset(5, 0)).isEqualTo(Errors.NONE);
+        countAccepted(
+                index -> createClient("group-" + index).commitOffset(1, ALL_INDEXES),
+                Errors.INVALID_COMMIT_OFFSET_SIZE);
+        fixture.hideTopic("events", 1_000);
+        fixture.createSuccessor("events", 1, 1, 1_000, TopicConfig.DEFAULTS);
+
+        assertThat(createClient("new").commitOffset(1, 0)).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+        assertThat(client.commitOffset(1_001, 0)).isEqualTo(Errors.NONE);
     }
 
     @ParameterizedTest

@@ -2,21 +2,36 @@ package io.epochlog.groups.common;
 
 import io.epochlog.runtime.ActiveClock;
 import io.epochlog.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 
 /** The {@link ActiveClock} of the group thread, which ticks only while a member has a deadline. Confined to that thread. */
 public final class SessionClock {
     private static final long TICK_INTERVAL_MS = 200;
 
+    /** Allows for the commit that precedes the held requests' responses, and for the heartbeats behind those. */
+    private static final long RELEASE_DELAY_MS = 2_000;
+
     private final EventLoop loop;
     private final ActiveClock clock;
     private long latestDeadlineNanos;
     private boolean ticking;
-    private boolean paused;
-    private long pauseStartNanos;
 
-    /** The duration of the pauses that have ended. */
-    private long pausedNanos;
+    /** In the order of their starts. */
+    private final SequencedSet<Hold> holds = new LinkedHashSet<>();
+
+    /** A period in which heartbeats can wait behind held requests on their connections. */
+    public final class Hold {
+        private final long startNanos = getActiveNanos();
+
+        private Hold() {}
+
+        /** Call it when the held requests run. */
+        public void releaseTimeouts() {
+            loop.scheduleMs(RELEASE_DELAY_MS, () -> holds.remove(this));
+        }
+    }
 
     public SessionClock(EventLoop loop) {
         this.loop = loop;
@@ -24,22 +39,22 @@ public final class SessionClock {
     }
 
     public long getActiveNanos() {
-        return (paused ? pauseStartNanos : clock.getActiveNanos()) - pausedNanos;
+        return clock.getActiveNanos();
     }
 
-    /** No active time passes while {@code newPaused} is true. */
-    public void setPaused(boolean newPaused) {
-        if (newPaused && !paused) {
-            pauseStartNanos = clock.getActiveNanos();
-        } else if (paused && !newPaused) {
-            pausedNanos += clock.getActiveNanos() - pauseStartNanos;
-        }
-        paused = newPaused;
+    /** Postpones the timeouts that are not yet due. A due one waits for no later hold, which bounds its delay. */
+    public Hold holdTimeouts() {
+        Hold hold = new Hold();
+        holds.add(hold);
+        return hold;
     }
 
-    /** Returns the delay after which a timer with {@code remainingNanos} of active time is checked again. */
-    public long computeCheckDelayNanos(long remainingNanos) {
-        return paused ? Math.max(remainingNanos, TimeUnit.MILLISECONDS.toNanos(TICK_INTERVAL_MS)) : remainingNanos;
+    /** Returns the delay until the next check of {@code deadlineNanos}, which is not positive if it has expired. */
+    public long computeCheckDelayNanos(long deadlineNanos) {
+        long remainingNanos = deadlineNanos - getActiveNanos();
+        return remainingNanos <= 0 && !holds.isEmpty() && holds.getFirst().startNanos < deadlineNanos
+                ? TimeUnit.MILLISECONDS.toNanos(TICK_INTERVAL_MS)
+                : remainingNanos;
     }
 
     /** Returns the active time after {@code delayNanos}. The clock stops once all such deadlines have passed. */

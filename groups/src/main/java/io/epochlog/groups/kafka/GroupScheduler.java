@@ -37,9 +37,9 @@ public final class GroupScheduler implements CoordinatorTimer<CoordinatorRecord>
         }
 
         private void handleExpiry() {
-            long remainingNanos = deadlineNanos - clock.getActiveNanos();
-            if (remainingNanos > 0) {
-                timer = loop.scheduleNanos(clock.computeCheckDelayNanos(remainingNanos), this::handleExpiry);
+            long delayNanos = clock.computeCheckDelayNanos(deadlineNanos);
+            if (delayNanos > 0) {
+                timer = loop.scheduleNanos(delayNanos, this::handleExpiry);
             } else {
                 timeouts.remove(key);
                 keyListener.accept(key);

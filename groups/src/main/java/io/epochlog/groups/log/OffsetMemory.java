@@ -5,6 +5,7 @@ import io.epochlog.groups.common.TopicCatalog;
 import io.epochlog.groups.offsets.OffsetChange;
 import io.epochlog.groups.offsets.OffsetStore;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.Utils;
@@ -44,6 +45,7 @@ public final class OffsetMemory {
     private final LiveRecords liveRecords;
     private final OffsetStore offsets;
     private final CoordinatorPartitionTables tables;
+    private final Predicate<String> hasDeletionMarker;
     private final PrincipalReserve reserve = new PrincipalReserve();
     private long shareBytes;
     private long shareImageIndex = -1;
@@ -53,7 +55,9 @@ public final class OffsetMemory {
             int partitionIndex,
             LiveRecords liveRecords,
             OffsetStore offsets,
-            CoordinatorPartitionTables tables) {
+            CoordinatorPartitionTables tables,
+            Predicate<String> hasDeletionMarker) {
+        this.hasDeletionMarker = hasDeletionMarker;
         this.tables = tables;
         this.context = context;
         this.partitionIndex = partitionIndex;
@@ -61,9 +65,11 @@ public final class OffsetMemory {
         this.offsets = offsets;
     }
 
-    /** Throws {@code error} if the group does not exist and may not be created. */
+    /** Throws {@code error} if the group does not exist and may not be created. One whose topics are all deleted still exists. */
     public void checkGroupCreation(KafkaPrincipal principal, String groupId, Errors error) {
-        if (liveRecords.getGroupIds().contains(groupId) || offsets.getGroupIds().contains(groupId)) {
+        if (liveRecords.getGroupIds().contains(groupId)
+                || offsets.getGroupIds().contains(groupId)
+                || hasDeletionMarker.test(groupId)) {
             return;
         }
         if (Utils.utf8Length(groupId) > MAX_GROUP_ID_BYTES) {

@@ -87,7 +87,13 @@ public final class CoordinatorPartition implements GroupHost {
         this.liveRecords = liveRecords;
         this.offsets = offsets;
         this.tables = tables;
-        this.offsetMemory = new OffsetMemory(thread, partitionId.index(), liveRecords, offsets, tables);
+        this.offsetMemory = new OffsetMemory(
+                thread,
+                partitionId.index(),
+                liveRecords,
+                offsets,
+                tables,
+                groupId -> getDeletionMarkerCount(groupId) > 0);
         this.writer = new OffsetsLogWriter(thread, log, liveRecords, offsets, tables, logSizeBytes);
         this.activeGroups = new ActiveGroups(thread, this);
         this.summaries = new GroupSummaries(this, activeGroups);
@@ -136,7 +142,8 @@ public final class CoordinatorPartition implements GroupHost {
                 return;
             }
             if (needsReview) {
-                reviews.reviewPartition(this);
+                reviews.reviewPartition(this, List.of(() -> runAfterReview(request, onReply, onError)));
+                return;
             }
         }
         executeOperation(request.getOperation(), onReply, onError);

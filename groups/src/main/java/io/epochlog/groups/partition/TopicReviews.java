@@ -43,7 +43,7 @@ final class TopicReviews {
     /** Its keys are among {@link #postponedPartitions}. */
     private final SequencedMap<CoordinatorPartition, HeldRequests> heldRequestsByPartition = new LinkedHashMap<>();
 
-    private record HeldRequests(Set<String> groupIds, List<Runnable> operations) {}
+    private record HeldRequests(Set<String> groupIds, List<Runnable> operations, SessionClock.Hold timeoutHold) {}
 
     private TopicCatalog topics = new TopicCatalog(MetadataImage.EMPTY);
 
@@ -103,21 +103,22 @@ final class TopicReviews {
         return held != null && held.groupIds().contains(groupId);
     }
 
-    /** Sessions do not expire meanwhile, since a member's heartbeat can wait behind the request on its connection. */
+    /** Timeouts that become due meanwhile wait, since a member's heartbeat can be behind the request on its connection. */
     void holdRequest(CoordinatorPartition partition, String groupId, Runnable operation) {
         HeldRequests held = heldRequestsByPartition.computeIfAbsent(
-                partition, _ -> new HeldRequests(new HashSet<>(), new ArrayList<>()));
+                partition, _ -> new HeldRequests(new HashSet<>(), new ArrayList<>(), sessionClock.holdTimeouts()));
         held.groupIds().add(groupId);
         held.operations().add(operation);
         heldRequestCounter.increment();
-        sessionClock.setPaused(true);
     }
 
-    /** Runs the postponed review of {@code partition} now, and then its held requests. */
-    void reviewPartition(CoordinatorPartition partition) {
+    /** Runs the postponed review of {@code partition} now, and then its held requests and {@code nextOperations}, ahead of all later ones. */
+    void reviewPartition(CoordinatorPartition partition, List<Runnable> nextOperations) {
         reviewCounter.increment();
         partition.handleTopicChanges(topics, partition.getTopics().computeDelta(topics));
-        partition.getWriter().resubmitOperations(removePartition(partition));
+        List<Runnable> operations = new ArrayList<>(removePartition(partition));
+        operations.addAll(nextOperations);
+        partition.getWriter().resubmitOperations(operations);
     }
 
     /** Call it when {@code partition} is unloaded. Returns its held requests. */
@@ -125,8 +126,11 @@ final class TopicReviews {
     List<Runnable> removePartition(CoordinatorPartition partition) {
         postponedPartitions.remove(partition);
         HeldRequests held = heldRequestsByPartition.remove(partition);
-        sessionClock.setPaused(!heldRequestsByPartition.isEmpty());
-        return held == null ? List.of() : held.operations();
+        if (held == null) {
+            return List.of();
+        }
+        held.timeoutHold().releaseTimeouts();
+        return held.operations();
     }
 
     /** Each postponement submits one step, which prefers a partition with held requests. */
@@ -138,7 +142,7 @@ final class TopicReviews {
         CoordinatorPartition partition = heldRequestsByPartition.isEmpty()
                 ? postponedPartitions.getFirst()
                 : heldRequestsByPartition.firstEntry().getKey();
-        reviewPartition(partition);
+        reviewPartition(partition, List.of());
         CompletableFuture<Void> finished = new CompletableFuture<>();
         Timer timer = loop.scheduleMs(MAX_COMMIT_WAIT_MS, () -> finished.complete(null));
         var _ = finished.thenRun(() -> {
