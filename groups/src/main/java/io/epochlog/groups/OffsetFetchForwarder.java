@@ -5,17 +5,12 @@ import io.epochlog.groups.partition.CoordinatorPartitionRouter;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.replication.call.CallChannel;
 import io.epochlog.replication.call.CallProtocol;
-import io.epochlog.runtime.EventLoop;
 import io.epochlog.runtime.FeatureVersion;
-import io.epochlog.runtime.Timer;
 import io.epochlog.runtime.codec.Codec;
 import io.epochlog.runtime.network.PeerNetwork;
 import io.epochlog.runtime.network.PeerService;
 import io.epochlog.runtime.node.NodeRuntime;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -31,21 +26,13 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
  */
 final class OffsetFetchForwarder {
     private static final int MAX_BODY_BYTES = PeerNetwork.MAX_MESSAGE_BYTES / 2;
-
-    /** Above the time in which a failed coordinator is normally replaced, and below the timeout of a call. */
-    private static final long MAX_WAIT_MS = 2_000;
-
     private static final Reply FAILURE = new Reply(ByteBuffer.allocate(0));
     private static final CallProtocol<Request, Reply> PROTOCOL = new CallProtocol<>(
             PeerService.OFFSET_FETCH, Codec.deriveFrom(Request.class), Codec.deriveFrom(Reply.class), FAILURE);
 
-    private final EventLoop loop;
     private final ControllerChannel controller;
     private final OffsetFetchApi offsetFetches;
     private final CallChannel<Request, Reply> calls;
-
-    /** The open calls that are older than {@link #MAX_WAIT_MS}, by the coordinator at their start. */
-    private final Map<Integer, Integer> overdueCountsByBrokerId = new HashMap<>();
 
     /** {@code body} is an OffsetFetch request of {@code version} for one group. */
     record Request(String groupId, int version, ByteBuffer body) {}
@@ -54,11 +41,16 @@ final class OffsetFetchForwarder {
     record Reply(ByteBuffer body) {}
 
     OffsetFetchForwarder(NodeRuntime runtime, ControllerChannel controller, OffsetFetchApi offsetFetches) {
-        loop = runtime.loop();
         this.controller = controller;
         this.offsetFetches = offsetFetches;
         calls = new CallChannel<>(
-                runtime, controller, PROTOCOL, request -> findCoordinatorId(request.groupId()), this::answerRequest);
+                runtime,
+                controller,
+                PROTOCOL,
+                request -> CallChannel.findLiveLeader(
+                        controller.getImage(),
+                        CoordinatorPartitionRouter.findOffsetsPartition(controller.getImage(), request.groupId())),
+                this::answerRequest);
     }
 
     /** Passes the local response to {@code callback} if this broker is the coordinator, or if the coordinator does not answer. */
@@ -72,43 +64,12 @@ final class OffsetFetchForwarder {
             String groupId = request.groups().isEmpty()
                     ? request.groupId()
                     : request.groups().getFirst().groupId();
-            callCoordinator(
+            calls.sendRequest(
                     new Request(groupId, version, encodeMessage(request, version)),
                     reply -> callback.accept(
                             reply.body().hasRemaining()
                                     ? new OffsetFetchResponseData(new ByteBufferAccessor(reply.body()), version)
                                     : response));
-        });
-    }
-
-    private int findCoordinatorId(String groupId) {
-        return CallChannel.findLiveLeader(
-                controller.getImage(), CoordinatorPartitionRouter.findOffsetsPartition(controller.getImage(), groupId));
-    }
-
-    /**
-     * Fails at once while another call to the coordinator is overdue. The client may reach the coordinator itself, but librdkafka
-     * looks it up only after two disconnects in quick succession.
-     */
-    private void callCoordinator(Request request, Consumer<Reply> callback) {
-        int coordinatorId = findCoordinatorId(request.groupId());
-        if (overdueCountsByBrokerId.containsKey(coordinatorId)) {
-            callback.accept(FAILURE);
-            return;
-        }
-        AtomicBoolean overdue = new AtomicBoolean();
-        Timer timer = loop.scheduleMs(MAX_WAIT_MS, () -> {
-            overdue.set(true);
-            overdueCountsByBrokerId.merge(coordinatorId, 1, Integer::sum);
-            callback.accept(FAILURE);
-        });
-        calls.sendRequest(request, reply -> {
-            if (overdue.get()) {
-                overdueCountsByBrokerId.computeIfPresent(coordinatorId, (_, count) -> count == 1 ? null : count - 1);
-            } else {
-                timer.cancel();
-                callback.accept(reply);
-            }
         });
     }
 

@@ -192,19 +192,15 @@ final class GroupHandler implements RequestDecoder {
 
     /**
      * After NOT_COORDINATOR alone, librdkafka's consumer would never read those partitions, and its admin client crashes after any
-     * such response. A disconnect is retried only while the assignment is unchanged, so a known member gets none. Any other
-     * client first gets an error that it repeats in either case, if its version allows.
+     * such response. A disconnect is retried only while the assignment is unchanged, so a known member gets none.
      */
     private static void ensureRetry(
             Exchange exchange, OffsetFetchRequestData request, OffsetFetchResponseData response) {
         Session session = exchange.getSession();
-        if (GroupService.reportsOtherCoordinator(response)) {
-            if (exchange.getVersion() < OffsetFetchRetries.MIN_VERSION) {
-                session.closeConnection();
-            } else if (!session.getMetadataRequestState().isCoordinatorClient()) {
-                OffsetFetchRetries.reportLoading(response);
-                session.closeAfterRequests();
-            }
+        boolean isRetryingMember = exchange.getVersion() >= OffsetFetchRetries.MIN_VERSION
+                && session.getMetadataRequestState().isCoordinatorClient();
+        if (GroupService.reportsOtherCoordinator(response) && !isRetryingMember) {
+            session.closeConnection();
         }
         OffsetFetchRetries.adaptResponse(exchange.getVersion(), request, response);
     }

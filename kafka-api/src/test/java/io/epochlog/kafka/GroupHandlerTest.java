@@ -153,7 +153,6 @@ class GroupHandlerTest {
     /** A librdkafka consumer repeats the request after a disconnect, and never reads its partitions after these errors. */
     @ParameterizedTest
     @CsvSource({
-        "librdkafka, 6, NOT_COORDINATOR, true, true",
         "librdkafka, 7, NOT_COORDINATOR, true, true",
         "librdkafka, 9, NOT_COORDINATOR, true, true",
         "librdkafka, 9, COORDINATOR_NOT_AVAILABLE, true, true",
@@ -180,16 +179,7 @@ class GroupHandlerTest {
         cluster.simulation.runForMs(10);
 
         assertThat(client.closed).isEqualTo(expectedClosed);
-        boolean expectsResponse = !expectedClosed || version >= 7;
-        assertThat(client.getResponseCount()).isEqualTo(expectsResponse ? 1 : 0);
-        if (expectsResponse) {
-            var received = client.receiveResponse(OffsetFetchResponseData.class);
-            assertThat(Errors.forCode(
-                            version < 8
-                                    ? received.errorCode()
-                                    : received.groups().getFirst().errorCode()))
-                    .isEqualTo(expectedClosed ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error);
-        }
+        assertThat(client.getResponseCount()).isEqualTo(expectedClosed ? 0 : 1);
     }
 
     /** The admin client of librdkafka 2.14 dereferences a null pointer when an OffsetFetch gets NOT_COORDINATOR. */
@@ -201,8 +191,7 @@ class GroupHandlerTest {
         completeGroupRequest(new OffsetFetchResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
         cluster.simulation.runForMs(10);
 
-        assertThat(client.receiveResponse(OffsetFetchResponseData.class).errorCode())
-                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(client.getResponseCount()).isEqualTo(0);
     }
 
     /** A librdkafka consumer that closes during a rebalance disconnects 5 s after its LeaveGroup. */

@@ -43,17 +43,6 @@ public final class OffsetFetchRetries {
         }
     }
 
-    /** Replaces the temporary errors of {@code response} with the only one on which the admin client does not crash. */
-    public static void reportLoading(OffsetFetchResponseData response) {
-        short loadingCode = Errors.COORDINATOR_LOAD_IN_PROGRESS.code();
-        if (isTemporary(response.errorCode())) {
-            response.setErrorCode(loadingCode);
-        }
-        response.groups().stream()
-                .filter(group -> isTemporary(group.errorCode()))
-                .forEach(group -> group.setErrorCode(loadingCode));
-    }
-
     private static void adaptGroup(OffsetFetchRequestGroup request, OffsetFetchResponseGroup response) {
         if (isTemporary(response.errorCode()) && request.topics() != null) {
             response.setTopics(request.topics().stream()
