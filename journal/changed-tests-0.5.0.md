@@ -115,7 +115,7 @@ has 100 samples in its earlier rows, `TopicMetadataCacheTest` spans five blocks,
 
 ## A third independent review
 
-A reader who wrote none of the changes compared the tests of d382861f with those of commit **4d219271**, the last one read. The verdicts are by reading, unless they name a run.
+A reader who wrote none of the changes compared the tests of d382861f with those of commit **dc4ad53f**, the last one read. The verdicts are by reading, unless they name a run.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -139,6 +139,7 @@ A reader who wrote none of the changes compared the tests of d382861f with those
 | Scripts `billing-charges-twice-after-undelete-as`, `migration-check-passes-with-uncopied-records`, `transaction-commit-commits-aborted-transaction` | The operator follows the new refusal or step | As strict: their conditions are unchanged. The second also passes if the check never succeeds, which `MirrorMakerTest` excludes |
 | `ForcedElectionScenarioTest.streamsCheckpoint…` (new, then edited) | The global consumer has a generated client ID | Follows a narrower fix. One with its own `client.id` is not told, which `checkpointOfUnknownApplication…` shows as an expected failure |
 | `ReplacedRecordsTest` (new, then edited) | Its partition was restored | Follows a narrower fix; the other case has its own test |
+| `DistributionTest.serverRefusesTheJvmOptionsOfAnotherRole` | Hides the role with an escape, instead of a continued line | As strict: the launcher now reads continued lines, and the assertion is unchanged |
 | Other tests, fixtures, patches and models | Additions, signatures and extracted set-ups | As strict |
 
 ### The changes that had no second reader
@@ -160,7 +161,7 @@ Each was read for timing dependence, and run on four cores that the other runs s
 |---|---|
 | `KafkaListenerTest.principalLeaves…` and `endsConnectionWithReset…`, `FrozenConnectionsTest.omitsFin…`, the two new ones of `TcpPeerNetworkTest` | 100, with each transport |
 | `BucketProbeTest`, `S3CredentialsTest`, `HostResolverTest`, the new ones of `S3ObjectStoreTest` and `TlsFilesTest` | 10 |
-| The new or changed ones of `DistributionTest`, `SecureClusterTest`, `SecurePortsTest`, `TransactionTest`, `UndeleteCommandTest`, `BillingExampleTest` and `MirrorMakerTest` | 10; `MirrorMakerTest` before its group ID changed |
+| The new or changed ones of `DeploymentTest`, `DistributionTest`, `SecureClusterTest`, `SecurePortsTest`, `TransactionTest`, `UndeleteCommandTest`, `BillingExampleTest` and `MirrorMakerTest` | 10; `MirrorMakerTest` only twice after the last change of its check |
 
 - One of its author's ten runs of a new test of connections or certificates printed no result. No log of it remains, it did not repeat, and **its cause is unknown**.
 - Two premises still use real time: `SecurePortsTest` needs four handshakes within a certificate's 8 s, and `TransactionTest.consumeCommand…` needs its command to connect within 5 s.
