@@ -115,12 +115,12 @@ has 100 samples in its earlier rows, `TopicMetadataCacheTest` spans five blocks,
 
 ## A third independent review
 
-A reader who wrote none of the changes compared the tests of d382861f with those of commit **dc4ad53f**, the last one read. The verdicts are by reading, unless they name a run.
+A reader who wrote none of the changes compared the tests of d382861f with those of commit **9d73cf79**, the last one read. The verdicts are by reading, unless they name a run.
 
 | Test | Change | Verdict |
 |---|---|---|
 | Promise check: `restore_old_disk` | Accepts the logged error of a restored disk | **WEAKER**: it did so for every node, which hid a false report of a healthy one. Now only for the restored node |
-| `OffsetFetchForwardingTest.brokerWithoutPathToCoordinator…` | Passes with a limit of 2.2 s, where it was expected to fail with 1 s | **WEAKER.** The limit of 1 s prescribed the fix that was undone, but it was the only test of a client that abandons its request after the recommended 1.2 s. A new test requires two disconnects of that client within 3 s, and passes |
+| `OffsetFetchForwardingTest.brokerWithoutPathToCoordinator…` | Passes with a limit of 2.2 s, where it was expected to fail with 1 s | **WEAKER.** The limit of 1 s prescribed the fix that was undone, but it was the only test of a client that abandons its request after the recommended 1.2 s. A new test requires two disconnects of that client within 3 s. The second fix was then undone too: the limit is 1 s again, and both tests are expected to fail |
 | `TieredStorageFaultTest.followersKeepRecords…` | Loses the last of several objects instead of the first, and asserts more | **WEAKER** coverage: the case that had failed was gone. Both cases now run, and pass |
 | Promise check: the limit of 5 s | Applies in every scenario, with exemptions | Stricter. Those for several brokers, deleted topics and default settings at a cut-off broker match the manual. **That of KafkaJS's consumers is wider**: the manual exempts only a failed coordinator. They are now limited until the first fault, but not in a fault of another node. `flood-java` is exempt also when a broker is killed; the other clients of its scenario are not |
 | Promise check: `undelete` | A hidden topic has its offset | Follows an intended change; the exact value is asserted |
@@ -134,12 +134,13 @@ A reader who wrote none of the changes compared the tests of d382861f with those
 | `HostResolverTest.repeatedAttemptsUseEachAddressOfAName` | Replaced in `TcpPeerNetworkTest` | Stricter: one attempt must pass a refusing and a silent address |
 | `GroupListingTest` | Bounds each task's allocation, instead of detecting a worker | Stricter, with eight times the groups |
 | `DeletedBatchMatchTest`, `TransactionRefusalTest`, `LateRequestScenarioTest`, `HiddenTopicOffsetsTest` | An expected failure passes | As strict: each keeps the unfixed part as an expected failure. `hideTopic` writes the field that the controller writes |
-| `SecureClusterTest`, `SaslTest`, `GroupHandlerTest`, `SharedBucketTest`, `OffsetCommitStallsTest`, `ClientProfileTest` | A password change ends connections; an error precedes a disconnect; a pointer has bounds that the bucket lacks; a start counts as a return | Follow intended changes, which are asserted |
+| `SecureClusterTest`, `SaslTest`, `SharedBucketTest`, `OffsetCommitStallsTest`, `ClientProfileTest` | A password change ends connections; a pointer has bounds that the bucket lacks; a start counts as a return | Follow intended changes, which are asserted |
 | `PartialFailureTest`, `PostponedReviewTest`, `UserQuotaTest`, `S3CredentialsTest`, the other former `Open*Test` classes, `SimulatedDisk` | No longer expected to fail; further assertions and faults | Stricter |
 | Scripts `billing-charges-twice-after-undelete-as`, `migration-check-passes-with-uncopied-records`, `transaction-commit-commits-aborted-transaction` | The operator follows the new refusal or step | As strict: their conditions are unchanged. The second also passes if the check never succeeds, which `MirrorMakerTest` excludes |
 | `ForcedElectionScenarioTest.streamsCheckpoint…` (new, then edited) | The global consumer has a generated client ID | Follows a narrower fix. One with its own `client.id` is not told, which `checkpointOfUnknownApplication…` shows as an expected failure |
 | `ReplacedRecordsTest` (new, then edited) | Its partition was restored | Follows a narrower fix; the other case has its own test |
 | `DistributionTest.serverRefusesTheJvmOptionsOfAnotherRole` | Hides the role with an escape, instead of a continued line | As strict: the launcher now reads continued lines, and the assertion is unchanged |
+| `SessionClockTest` (new, then edited) | A timeout waits for earlier holds and 2 s more, instead of every pause | Follows an intended change; both bounds are asserted |
 | Other tests, fixtures, patches and models | Additions, signatures and extracted set-ups | As strict |
 
 ### The changes that had no second reader
