@@ -25,7 +25,7 @@ With a limit of 100, the three remaining slots did not hold all five, and KafkaJ
 
 **Cost.** One user gets 97% of the connections, and its refusal now follows the handshakes. Its offsets get 97% of a share.
 
-**Limits.** About three users together can still use everything. Offsets of open transactions, transactional IDs and assignments are not attributed.
+**Limits.** About three users together can still use all connections. Offsets of open transactions, transactional IDs and assignments are not attributed.
 
 ## A user took the reserved connections
 
@@ -41,3 +41,13 @@ A principal is refused only once 97% of the limit is in use. Both options were r
 |---|---|
 | Do not count these refusals | With authentication they are nearly the only ones, so a full broker would refuse the main job indefinitely |
 | Count them only while no other principal is connected | One monitoring client would have the same effect |
+
+## A user took all offset memory after failovers
+
+The same tester saw one user exhaust a share after three restarts of its coordinator (`one-user-takes-all-offset-memory`), because each new coordinator granted 2% again.
+A grant is now at most half of the memory that is still free, also for members. So each further user or failover takes at most a third of the rest.
+
+**Test.** `MemoryLimitTest.offsetsOfOneUserLeaveMemoryForAnotherAfterFiveFailovers`.
+
+**Open.** That only slows the exhaustion (`offsetsOfOneUserLeaveMemoryForAnotherAfterTwentyFailovers`). Ending it needs each group's principal in the log.
+Attributing a group to whoever next commits was rejected, because a user that only creates groups avoids it.

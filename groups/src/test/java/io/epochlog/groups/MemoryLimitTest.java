@@ -163,21 +163,29 @@ class MemoryLimitTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void offsetsOfFourUsersLeaveMemoryForAnother() {
-        Errors error = ExpectedFailures.runSetUp(() -> {
-            fillMemoryAsFirstUser();
-            for (String userName : List.of("second", "third", "fourth")) {
-                selectUser(userName);
-                countAccepted(
-                        index -> createClient(userName + "-" + index).commitOffset(1, ALL_INDEXES),
-                        Errors.INVALID_COMMIT_OFFSET_SIZE);
-            }
-            selectUser("other");
-            return createClient("other-group").commitOffset(1, ALL_INDEXES);
-        });
+        fillMemoryAsFirstUser();
+        for (String userName : List.of("second", "third", "fourth")) {
+            selectUser(userName);
+            countAccepted(
+                    index -> createClient(userName + "-" + index).commitOffset(1, ALL_INDEXES),
+                    Errors.INVALID_COMMIT_OFFSET_SIZE);
+        }
 
-        assertThat(error).isEqualTo(Errors.NONE);
+        selectUser("other");
+        assertThat(createClient("other-group").commitOffset(1, ALL_INDEXES)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void offsetsOfOneUserLeaveMemoryForAnotherAfterFiveFailovers() {
+        assertThat(commitAsSecondUserAfterFailovers(5)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void offsetsOfOneUserLeaveMemoryForAnotherAfterTwentyFailovers() {
+        assertThat(ExpectedFailures.runSetUp(() -> commitAsSecondUserAfterFailovers(20)))
+                .isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -300,6 +308,18 @@ class MemoryLimitTest {
         countAccepted(
                 index -> fixture.awaitResponse(existing.sendCommit(createCommitWithMetadata(index), 9)),
                 Errors.INVALID_COMMIT_OFFSET_SIZE);
+    }
+
+    private Errors commitAsSecondUserAfterFailovers(int failoverCount) {
+        fillMemoryAsFirstUser();
+        for (int round = 0; round < failoverCount; round++) {
+            fixture.failOver();
+            fixture.simulation.runForMs(1_000);
+            String prefix = "round-" + round + "-";
+            countAccepted(index -> createClient(prefix + index).commitOffset(1, 0), Errors.INVALID_COMMIT_OFFSET_SIZE);
+        }
+        selectUser("second");
+        return createClient("other").commitOffset(1, 0);
     }
 
     private void selectUser(String userName) {

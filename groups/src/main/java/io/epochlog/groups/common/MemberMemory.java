@@ -116,8 +116,8 @@ public final class MemberMemory {
             reserve.clearGrowths();
         }
         return canAdmit(addedBytes, firstMember)
-                || (usedBytes + addedBytes <= maxBytes / 4 * 3
-                        && reserve.tryAdmit(principal, groupId, groupBytes, addedBytes, maxBytes / 32));
+                || reserve.tryAdmit(
+                        principal, groupId, groupBytes, addedBytes, maxBytes / 32, maxBytes / 4 * 3 - usedBytes);
     }
 
     /** Call when a group's state machine stops. */

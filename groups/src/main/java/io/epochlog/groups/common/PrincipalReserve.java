@@ -25,9 +25,17 @@ public final class PrincipalReserve {
         return !principal.equals(KafkaPrincipal.ANONYMOUS);
     }
 
-    /** Returns whether {@code addedBytes} keep the principal within {@code maxBytes}. {@code groupBytes} yields the group's current size. */
+    /**
+     * Returns whether {@code addedBytes} keep the principal within {@code maxBytes}, and within half of {@code freeBytes}: a new
+     * coordinator knows no earlier growth, so repeated grants must still leave memory. {@code groupBytes} yields the group's current size.
+     */
     public boolean tryAdmit(
-            KafkaPrincipal principal, String groupId, LongSupplier groupBytes, long addedBytes, long maxBytes) {
+            KafkaPrincipal principal,
+            String groupId,
+            LongSupplier groupBytes,
+            long addedBytes,
+            long maxBytes,
+            long freeBytes) {
         if (!isEligible(principal)) {
             return false;
         }
@@ -35,7 +43,7 @@ public final class PrincipalReserve {
         growths.values().removeIf(growth -> growth.computeBytes() <= 0);
         long usedBytes =
                 growths.values().stream().mapToLong(Growth::computeBytes).sum();
-        if (usedBytes + addedBytes > maxBytes
+        if (usedBytes + addedBytes > Math.min(maxBytes, freeBytes / 2)
                 || (growths.size() >= MAX_GROUPS_PER_PRINCIPAL && !growths.containsKey(groupId))) {
             return false;
         }

@@ -157,13 +157,13 @@ public final class OffsetMemory {
     private void checkGroupUsage(
             KafkaPrincipal principal, String groupId, long addedBytes, int percent, Errors error, String refusedKind) {
         if (exceedsShare(addedBytes, percent)
-                && (exceedsShare(addedBytes, 100)
-                        || !reserve.tryAdmit(
-                                principal,
-                                groupId,
-                                () -> computeGroupBytes(groupId),
-                                addedBytes,
-                                getShareBytes() * RESERVE_PERCENT_PER_PRINCIPAL / 100))) {
+                && !reserve.tryAdmit(
+                        principal,
+                        groupId,
+                        () -> computeGroupBytes(groupId),
+                        addedBytes,
+                        getShareBytes() * RESERVE_PERCENT_PER_PRINCIPAL / 100,
+                        getUnusedBytes())) {
             checkUsage(addedBytes, percent, error, refusedKind);
         }
     }
