@@ -23,6 +23,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Key compaction](compaction.md)
 - [Confirmed proofs](confirmed-proofs.md)
 - [A request cannot outlive a default client's timeout](connection-expiry.md)
+- [Ten contradictions in the manual](contradictions-0.5.0.md)
 - [Controller: state, registration and elections](controller-elections.md)
 - [Controller quorum on MicroRaft](controller-quorum.md)
 - [Recovering the controllers from the brokers](controller-recovery.md)
@@ -33,7 +34,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The lineage of a partition with an absent replica](departure-epochs.md)
 - [Audit against the dependencies](dependency-audit.md)
 - [Listeners, environment variables and the audit log](deployment-and-audit.md)
-- [Figures of development builds of 0.4.0](development-build-figures.md)
+- [Figures of development builds](development-build-figures.md)
 - [Measurements of earlier builds](earlier-measurements.md)
 - [Bounding epochs and deleted topics](epoch-bounds.md)
 - [Evidence of batches that expire while damaged](evidence-repair.md)
@@ -53,9 +54,10 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [What broke at 90 and 1,000 brokers](fleet-scale.md)
 - [Reads from followers: one lease per request](follower-reads.md)
 - [Forced elections: offset gaps and restoring records](forced-election.md)
-- [Where the time goes at full size, in 0.4.0](full-size-0.4.0.md)
+- [Where the time goes: epochlog 0.4.0 (`28a120c7`) at full size](full-size-0.4.0.md)
 - [Group coordinator](group-coordinator.md)
 - [Guarding Kafka's group state machine, and bounding group state](group-isolation.md)
+- [Four group issues that stay open](group-rows-0.5.0.md)
 - [The headline figures](headline.md)
 - [Independent testing of 0.4.0](independent-testing-0.4.0.md)
 - [Independent testing for 0.5.0](independent-testing-0.5.0.md)
@@ -82,6 +84,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Monitoring: consumer lag and controller health](monitoring.md)
 - [Two and four cores, and Kafka on equal cores](network-threads.md)
 - [Ninety brokers on separate machines](ninety-machines.md)
+- [Client rows that stay open](open-client-rows-0.5.0.md)
 - [Open seeds, and the second reading](open-seeds.md)
 - [Overload, replay and rebuild: bounded queues](overload.md)
 - [Package layout](package-layout.md)
@@ -131,8 +134,10 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Transactions](transactions.md)
 - [Undelete](undelete.md)
 - [Seeds and fixes of the unreleased work](unreleased-work.md)
+- [The late requests that no broker can refuse](verdicts-late-requests.md)
 - [Verdicts on the remaining losses and wrong answers of 0.4.0](verdicts-remaining-rows.md)
 - [Verdicts on the known bugs of transactions and producers](verdicts-transactions-and-producers.md)
+- [Waits for an operator that stay (open)](waits-for-an-operator.md)
 - [A silent broker](watchdog.md)
 - [The wide workloads beside Kafka](wide-workloads.md)
 - [Wrong answers under overload and outages](wrong-answers.md)
@@ -145,16 +150,21 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Alerts missed what a restarted process had counted](bug-alert-after-restart.md)
 - [A classic group refused a supported assignor after a failover](bug-assignor-refused-after-failover.md)
 - [kafka-python's admin client failed on omitted authorized operations](bug-authorized-operations-omitted.md)
+- [Roles of web identities and profiles did not work](bug-aws-roles-unusable.md)
+- [A bad inode of a partition's directory stopped all checkpoints](bug-bad-partition-directory.md)
 - [Intact batches stayed unreadable after their references were lost](bug-batches-without-references.md)
 - [The billing example charged a deleted topic in place of its successor](bug-billing-charges-deleted-topic.md)
+- [The billing example kept a lag](bug-billing-example-keeps-lag.md)
 - [The billing example failed with credentials, and behind a paused instance](bug-billing-security-and-paused-member.md)
 - [The billing example charged a recreated topic twice](bug-billing-trusts-stale-topic-id.md)
+- [Each coordinator kept a map entry for every partition of the cluster](bug-bounds-map-grows-with-cluster.md)
 - [Another history's deletion removed local records](bug-bucket-start-deletes-local-records.md)
 - [A cached partition starved during another's replay](bug-cached-partition-starved.md)
 - [Cancelling a move after a recovery lowered the replication factor](bug-cancellation-after-recovery.md)
 - [Failed certificate logins were not counted, and were logged every second](bug-certificate-failures-uncounted.md)
 - [One bad block or inode stopped all checkpoints](bug-checkpoints-stuck-on-bad-block.md)
 - [A large classic group was admitted, and then never worked](bug-classic-group-admitted-beyond-limits.md)
+- [A clean restart on other hosts kept partitions offline](bug-clean-restart-on-other-hosts.md)
 - [Valid `--command-config` files stopped the command](bug-command-config.md)
 - [A closed standard input or an ASCII locale corrupted what commands sent](bug-command-input.md)
 - [Missing permissions falsified or ended commands](bug-command-permissions.md)
@@ -168,18 +178,23 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Dropping a segment failed valid batches](bug-conflict-after-segment-drop.md)
 - [A congested controller link failed healthy brokers](bug-congested-controller-link.md)
 - [One leader's failure left a Connect connector without tasks](bug-connect-tasks-stop-after-leader-kill.md)
+- [Connections outlived their password or certificate](bug-connections-outlive-credentials.md)
 - [`consume --max-messages` committed without a leader epoch](bug-consume-commits-without-epoch.md)
 - [`consume` crashed in its default mode](bug-consume-default-start.md)
 - [`consume --group --until-end` exited with 0 before the end](bug-consume-exits-before-end.md)
+- [`consume` exited with 0 and omitted records](bug-consume-omits-existing-records.md)
 - [`consume` printed nothing over a slow link](bug-consume-on-slow-link.md)
 - [`consume --group` committed records that it never printed](bug-consume-skips-records.md)
+- [After a forced election, a consumer of a compacted topic had missed current records (open)](bug-consumer-misses-keys-after-forced-election.md)
 - [A consumer stopped at an offset gap that only the uploads had](bug-consumer-stops-at-gap-of-abandoned-history.md)
 - [The controller's new checks had side effects](bug-controller-check-regressions.md)
+- [A controller that reboots beside a dead one does not join (open)](bug-controller-reboot-beside-dead-one.md)
 - [A large group's coordinator collapsed, and kept its partitions](bug-coordinator-collapses.md)
 - [A large group's coordinator was marked slow](bug-coordinator-marked-slow.md)
 - [A paused coordinator expired its live members](bug-coordinator-pause-expires-members.md)
 - [`start-node` in a copied directory ran on the original's data](bug-copied-cluster-directory.md)
 - [A replacement on a copied disk passed for the fencing of a running ISR](bug-copied-disk-fenced-running-isr.md)
+- [A credentials file that appeared after the start was never read](bug-credentials-file-created-after-start.md)
 - [A decommission chose a dead target in a large cluster](bug-decommission-dead-target.md)
 - [A decommissioning never ended, and its moves could not be cancelled](bug-decommission-targets.md)
 - [A delayed admin request undid a later one](bug-delayed-admin-request.md)
@@ -215,30 +230,44 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Compressed batches and abandoned lookups cost a broker its leaderships](bug-expensive-requests.md)
 - [A damaged batch that had already expired blocked consumers](bug-expired-damaged-batch.md)
 - [Expired records returned after a failover](bug-expired-records-return.md)
+- [A DeleteRecords that failed left a transaction unable to commit (partly open)](bug-failed-deletion-aborts-transaction.md)
+- [A failed WAL write kept a broker's intact disks out of service](bug-failed-wal-write-keeps-broker.md)
 - [A failover stalled while DNS was silent](bug-failover-without-dns.md)
 - [Fetch stated a lower high watermark after a failover](bug-fetch-high-watermark.md)
 - [One Fetch stopped each leader in turn](bug-fetch-of-recreated-topic-stops-brokers.md)
 - [A filling disk purged deleted records that only the bucket held](bug-filling-disk-purges-bucket.md)
 - [`finalize-upgrade` reported a version that it had not set](bug-finalization-reports-wrong-version.md)
+- [Nodes used only the first address of a host name](bug-first-address-only.md)
 - [A recovery could undo a change that the first members had acknowledged](bug-first-majority.md)
 - [A controller with a later snapshot crashed a restored leader](bug-follower-ahead-of-restored-leader.md)
+- [Followers dropped the last copy of records that a forced leader never had](bug-follower-drops-unchecked-records.md)
+- [A follower with a round trip of 800 ms never connected](bug-follower-handshake-timeout.md)
 - [Followers quarantined logs that the bucket held](bug-followers-quarantine-uploaded-logs.md)
 - [A leader aborted a committed transaction whose marker a forced election had removed (L9)](bug-forced-election-guesses-transaction-outcome.md)
 - [A forced leader that loses its copy of deleted records serves nothing (open)](bug-forced-leader-without-only-copy.md)
+- [Requests for a deleted topic made all other group requests wait for its reviews](bug-forced-reviews-block-group-requests.md)
 - [One user could write under another's producer ID (D5)](bug-foreign-producer-id.md)
 - [TLS records sent one byte at a time ended a broker](bug-fragmented-tls-record.md)
 - [franz-go stays at a frozen or isolated coordinator (open)](bug-franz-go-stays-at-frozen-coordinator.md)
+- [A frozen leader kept its partitions for up to 9 s while most heartbeats were late](bug-frozen-leader-during-congestion.md)
+- [A full broker stayed, or became, the coordinator of clients that it refused](bug-full-broker-keeps-coordinating.md)
 - [A broker at its connection limit refused every new client](bug-full-broker-refuses-clients.md)
 - [A damaged replica on a full disk never freed space](bug-full-damaged-replica.md)
 - [aiokafka did not retry the error for a full disk (N8)](bug-full-disk-error-not-retried.md)
 - [Disks that filled behind an open transaction stayed full](bug-full-disks-never-end-transaction.md)
+- [A full follower keeps a new epoch from committing](bug-full-follower-blocks-epoch.md)
 - [A failover uses up a full follower's reserve](bug-full-follower-reserve.md)
 - [A leader with a full disk blocked a rebuild](bug-full-leader-blocks-rebuild.md)
 - [A leader with a full disk stayed while a follower was marked slow](bug-full-leader-slow-follower.md)
 - [`GroupBehind` fired after a topic was recreated](bug-group-behind-after-recreation.md)
+- [Listing a million groups got running brokers declared down](bug-group-listing-fails-brokers.md)
 - [ListGroups succeeded with groups missing](bug-group-listing-incomplete.md)
+- [`group undelete` silently omitted the offsets of deleted topics](bug-group-undelete-omits-hidden-topics.md)
+- [A replica led while it had copied only a part of a forced leader's compacted range](bug-half-copied-prefix-becomes-source.md)
 - [One flipped bit in a handshake turned the checksums off](bug-handshake-downgrade.md)
 - [`cluster health` ignored a leader that clients could not reach](bug-health-ignores-unreachable-leader.md)
+- [`cluster health` could not tell a full broker from a failed one](bug-health-reports-full-broker-as-missing.md)
+- [`cluster health` took 15 s with over 10,000 topics](bug-health-slow-with-many-topics.md)
 - [`cluster health` and `await-safe-stop` reported success while writes failed](bug-health-while-writes-fail.md)
 - [Deleting consumed topics exceeded the memory limit of offsets](bug-hidden-offsets-exceed-memory-limit.md)
 - [A hidden topic was compacted](bug-hidden-topic-compacted.md)
@@ -250,7 +279,9 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Producers waited for a backoff of earlier repairs](bug-inherited-repair-backoff.md)
 - [An intact member could not show that a damaged batch is uncommitted](bug-intact-member-flagged-as-lost.md)
 - [Corrupted responses made a leader overwrite an intact root](bug-intact-root-overwritten.md)
+- [Consumers stopped at a damaged batch that the bucket had intact](bug-intact-upload-unused-for-damaged-batch.md)
 - [Replay dropped intact WAL frames](bug-intact-wal-frames-dropped.md)
+- [An interrupted password change locked its user out](bug-interrupted-password-change.md)
 - [Interrupted recoveries made a returning broker halt the controllers](bug-interrupted-recoveries-halt-controllers.md)
 - [A frame of length 0 dropped the answers to earlier requests](bug-invalid-length-drops-answers.md)
 - [Java's commit without `flush()` failed with `INVALID_TXN_STATE` (R16)](bug-java-commit-overtakes-first-batch.md)
@@ -258,14 +289,18 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A jump of all clocks expired records](bug-jump-of-all-clocks.md)
 - [kafka-go's pooled commits are refused as late (reduced, still open)](bug-kafka-go-commits-refused.md)
 - [kafka-go panicked on a compacted topic](bug-kafka-go-panics-on-empty-batches.md)
+- [kafka-go returned to offset 1 after a response without records](bug-kafka-go-rewinds-without-records.md)
 - [A kafka-go group read nothing after an undeletion](bug-kafka-go-stalls-after-undeletion.md)
 - [A kafka-python consumer that started in an outage never read](bug-kafka-python-version-probe.md)
 - [KafkaJS could not commit after its coordinator had moved](bug-kafkajs-end-after-coordinator-move.md)
+- [A KafkaJS producer stalled for good after brokers paused](bug-kafkajs-stalls-after-fin.md)
 - [Numbered topics were refused, and equal keys stalled a broker](bug-key-collisions.md)
+- [A compacted topic's refusal did not name the records without a key](bug-keyless-record-not-named.md)
 - [A KIP-848 member skipped the first records of a recreated topic](bug-kip848-member-resets-after-recreation.md)
 - [Other partitions' large batches starved a replica that writes waited for](bug-large-batch-starved.md)
 - [Consumers of large records on a saturated link received nothing](bug-large-fetch-livelock.md)
 - [A rebalance of over 12,500 moves failed](bug-large-rebalance.md)
+- [A transaction's additions took quadratic space in the offsets log](bug-large-transaction-logs-quadratically.md)
 - [Damage in an extent gave a wrong offset of the largest timestamp](bug-largest-timestamp-after-extent-damage.md)
 - [A batch of an aborted transaction joined the next one](bug-late-batch-after-abort.md)
 - [A late administrative request deleted later records, or undid an undeletion or a revocation](bug-late-change-undoes-undeletion-or-revocation.md)
@@ -274,10 +309,13 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A timed-out InitProducerId aborted a later transaction](bug-late-init-producer-id.md)
 - [A timed-out join gave a partition two owners](bug-late-join.md)
 - [A late SyncGroup assigned a later generation with the same number](bug-late-sync.md)
+- [The launcher ignored continued lines](bug-launcher-ignores-continued-lines.md)
 - [A leader that could not commit was not replaced](bug-leader-that-cannot-commit.md)
 - [A leave that is lost in a failover stalls partitions (open)](bug-leave-lost-in-failover.md)
 - [A librdkafka admin client crashes or keeps failing after a coordinator move](bug-librdkafka-admin-after-coordinator-move.md)
 - [An idempotent librdkafka producer stops with a fatal error while disks are full (open)](bug-librdkafka-cannot-reconstruct-batch.md)
+- [librdkafka's transactional producers hung after a topic's deletion](bug-librdkafka-hangs-after-topic-deletion.md)
+- [librdkafka's `send_offsets_to_transaction` hung at a restarted broker](bug-librdkafka-hangs-at-restarted-coordinator.md)
 - [librdkafka ignored its committed offset, or stopped asking for offsets](bug-librdkafka-ignores-offset-after-assignment-change.md)
 - [A librdkafka consumer never read its partitions after a coordinator move](bug-librdkafka-offset-fetch-not-retried.md)
 - [librdkafka waits at a former coordinator that reaches no other broker](bug-librdkafka-waits-at-former-coordinator.md)
@@ -285,31 +323,39 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`log dump` refused a read-only mount, or a copy without `.lock`](bug-log-dump-needs-writable-lock.md)
 - [A follower deleted records that it had to quarantine](bug-log-start-before-quarantine.md)
 - [One Fetch or Produce request ended a broker](bug-long-topic-name.md)
+- [A lookup by time skipped correct records after clocks jumped back](bug-lookup-skips-records-after-clock-jump.md)
 - [A recovery lost a forced election, and elected its leader without an offset gap](bug-lost-forced-election.md)
 - [A pruned or lost lineage gave a wrong truncation or divergence](bug-lost-lineage.md)
 - [A partition that a recovery lost blocked its transactional ID](bug-lost-partition-blocks-transactional-id.md)
 - [Trailing bytes in one manifest copy discarded the store](bug-manifest-with-trailing-bytes.md)
 - [A member skipped a recreated topic's first records, and committed its epoch](bug-member-commits-new-epoch-after-skip.md)
-- [One broker's failure removes members that were admitted](bug-members-removed-after-failure.md)
+- [One broker's failure removed members that were admitted](bug-members-removed-after-failure.md)
 - [At its memory limits a broker closed live producers (T19)](bug-memory-limit-closes-producers.md)
+- [Metadata requests for many small topics failed running brokers](bug-metadata-of-many-topics-fails-brokers.md)
 - [librdkafka consumers stalled for 30 s after rapid leader changes](bug-metadata-refresh-per-partition.md)
 - [An admin client did not find a group during its migration](bug-migrating-group-not-found.md)
+- [The documented migration could lose records](bug-migration-check-passes-with-uncopied-records.md)
+- [The documented migration omitted the offsets of sink connectors](bug-migration-omits-sink-offsets.md)
 - [A librdkafka group could not migrate after a static member's restart](bug-migration-refused-after-static-restart.md)
 - [The migration back to the classic protocol left no owner, or two](bug-migration-to-classic-breaks-ownership.md)
+- [Misleading messages and examples on a secure cluster](bug-misleading-messages.md)
 - [A missed topic deletion kept a broker out of ISRs](bug-missed-topic-deletion.md)
 - [A missing newest WAL file passed for the end of the WAL](bug-missing-newest-wal-file.md)
 - [A missing password file replaced the authorities of a local cluster](bug-missing-password-replaces-authorities.md)
 - [Resetting a misspelled default succeeded (W7)](bug-misspelled-default-reset.md)
 - [A mistaken `cleanup.policy=compact` could not be undone](bug-mistaken-compaction-is-final.md)
 - [A shard move deleted the only intact copy of a batch](bug-move-deletes-only-intact-copy.md)
+- [Moves neither ended nor cancelled while an original replica's broker was down](bug-move-waits-for-failed-broker.md)
 - [Reassignments ignored the replica limit](bug-moves-above-replica-limit.md)
 - [No new broker could join after a recovery](bug-new-broker-after-recovery.md)
 - [The retry of a large batch failed if it was deleted before its checkpoint](bug-no-digest-before-extent-move.md)
 - [Damage in one expired batch stopped another producer](bug-no-digest-from-damaged-chunk.md)
+- [Refusals of TxnOffsetCommit were fatal to a Java producer](bug-offset-commit-refusals-fatal-to-java.md)
 - [OffsetFetch revealed hidden topics, and flooded the log](bug-offset-fetch-reveals-topic-and-floods-log.md)
 - [A consumer that started while its topic was hidden skipped its backlog](bug-offsets-of-hidden-topic-omitted.md)
 - [No group worked once topics had reached a limit](bug-offsets-topic-at-limit.md)
 - [The earliest offset of `__consumer_offsets` decreases in a failover](bug-offsets-topic-earliest-offset-decreases.md)
+- [One user could use all connections or group memory](bug-one-user-exhausts-broker.md)
 - [Repair refused the only copy of a batch](bug-only-copy-refused-after-partial-repair.md)
 - [`transaction abort` did not fence a Java 4.x producer](bug-operator-abort-does-not-fence.md)
 - [A reassignment throttled an original replica](bug-original-replica-throttled.md)
@@ -320,14 +366,19 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`produce` expired its own backlog](bug-produce-expires-backlog.md)
 - [kafka-ts stored the first record of a cluster twice](bug-producer-id-zero.md)
 - [A delayed purge behind another request skipped its wait](bug-purge-behind-metadata.md)
+- [A purge could hide a forced election from a transaction's commit](bug-purge-hides-forced-election.md)
 - [A returning follower copied deleted records to quarantine](bug-quarantine-after-deletion.md)
 - [A copy to quarantine filled the disk](bug-quarantine-fills-disk.md)
 - [The quarantine commands ignored offline shards](bug-quarantine-ignores-offline-shards.md)
 - [`quarantine list` hid a group that had read removed records](bug-quarantine-list-group.md)
 - [`quarantine list` hid a tail whose epoch was pruned](bug-quarantine-list-pruned-epoch.md)
+- [`quarantine list` omitted the records that uploads had replaced](bug-quarantine-omits-replaced-records.md)
 - [`quarantine restore` duplicated, omitted, reordered or changed records](bug-quarantine-restore.md)
+- [A copy to quarantine that waited for space blocked the registration](bug-quarantine-wait-blocks-registration.md)
 - [A disconnect drops a queued LeaveGroup](bug-queued-leave-group-dropped.md)
 - [Losing the quorum during a leader move stops writes (open)](bug-quorum-loss-in-leader-move.md)
+- [Reconnecting avoided a quota, and the debt had no bound](bug-quota-avoided-by-reconnecting.md)
+- [A `read_committed` replay was quadratic](bug-read-committed-replay-is-quadratic.md)
 - [Reads stopped when no space was left](bug-reads-stop-without-free-space.md)
 - [A reassignment never completed after a brief network partition](bug-reassignment-stalls-after-deferred-removal.md)
 - [A rebalance succeeded after its moves were cancelled](bug-rebalance-succeeds-after-cancellation.md)
@@ -361,12 +412,14 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [An acknowledged change was executed again, after a later one](bug-replayed-change.md)
 - [A restarted broker with several shards was marked slow](bug-restarted-broker-marked-slow.md)
 - [`quarantine restore` succeeded before the records were quarantined](bug-restore-before-truncation.md)
+- [A restore changed the end of the backup, and consumers were told too late (partly open)](bug-restore-changes-end-of-backup.md)
 - [A restore made a part of a transaction visible](bug-restore-commits-part-of-transaction.md)
 - [A restore discarded the only copy of an object that the bucket had lost](bug-restore-discards-only-copy-of-lost-object.md)
-- [Controllers with restore markers wait for an emptied broker (partly open)](bug-restore-marker-delays-activation.md)
+- [Controllers with restore markers wait for an emptied broker](bug-restore-marker-delays-activation.md)
 - [A restore moved offsets below a stored position](bug-restore-moves-offsets-back.md)
 - [`--include-uncertain` restores records that were deleted before an election on 0.1.0 (open)](bug-restore-of-deleted-records.md)
-- [A consumer skips records after the restore of a newer backup (partly open)](bug-restore-of-newer-backup-skips-records.md)
+- [A consumer skips records after the restore of a newer backup](bug-restore-of-newer-backup-skips-records.md)
+- [`quarantine restore` omitted a transaction that followed one with an unknown outcome](bug-restore-omits-transaction-after-unknown-outcome.md)
 - [`quarantine restore` overwrote a key that was updated while it ran](bug-restore-overwrites-concurrent-update.md)
 - [A restored cluster used offsets again](bug-restore-reuses-offsets.md)
 - [`quarantine restore` skipped a committed transaction whose marker followed the election](bug-restore-skips-committed-transaction.md)
@@ -384,12 +437,15 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A clock jump let a renumbered retry be stored twice](bug-retry-duplicated-after-clock-jump.md)
 - [A transaction's batch was stored twice after its first batch had expired](bug-retry-of-deleted-transactional-batch.md)
 - [kafka-ts 1.4.0 and KafkaJS resend stored records as new ones (open)](bug-retry-under-new-identity.md)
+- [Leadership returned to an end of a cut link](bug-return-over-cut-link.md)
 - [New records under a deleted batch's sequence were dropped or refused (D4)](bug-reused-sequence-of-deleted-batch.md)
 - [Open transactions made each new leader fail in turn](bug-review-fails-each-new-leader.md)
+- [The doubled revival delay stalled a flaky network](bug-revival-delay-stalls-flaky-network.md)
 - [A rollback after a failed finalization left no active controller](bug-rollback-after-failed-finalization.md)
 - [sarama's commits were refused for leader epoch 0](bug-sarama-commits-refused-for-epoch-zero.md)
 - [sarama stored a stale epoch, and a reset kept it](bug-sarama-commits-stale-epoch.md)
 - [A saturated link shrank ISRs](bug-saturated-link-shrinks-isr.md)
+- [KafkaJS's second late TxnOffsetCommit passed for the retry of its first (partly open)](bug-second-late-offset-commit.md)
 - [A second restore repeated epochs and producer IDs](bug-second-restore-repeats-epochs.md)
 - [`add-broker` left a secure local cluster unable to start](bug-secure-add-broker.md)
 - [A segment of another replica made consumers skip records](bug-segment-of-another-replica.md)
@@ -398,14 +454,20 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [One wrong clock expired records if two replicas shared its host](bug-shared-host-clock.md)
 - [Metadata dropped a failed broker at once](bug-shrinking-broker-list.md)
 - [Operator commands waited 20 s for each bootstrap server that was off](bug-silent-bootstrap-server.md)
+- [The simulator gave up a forced election that was refused](bug-simulated-election-not-repeated.md)
 - [Simultaneous commits of wide transactions stalled all brokers](bug-simultaneous-commits-stall-brokers.md)
 - [A failed query was reported as no slow broker](bug-slow-brokers-hidden-by-failed-query.md)
+- [Two faults beside a shedding broker](bug-slow-follower-beside-shedding-broker.md)
 - [A slow follower never joined the ISR under load](bug-slow-follower-never-joins.md)
 - [A second slow period kept a healthy broker out of all ISRs for a minute](bug-slow-mark-after-separate-incident.md)
 - [A deferred revocation fenced a slow KIP-848 member](bug-slow-member-fenced-by-deferred-revocation.md)
+- [Slow readers of large batches delayed fast ones](bug-slow-readers-delay-fast-ones.md)
+- [A slow replay downloaded each record five times](bug-slow-replay-downloads-repeatedly.md)
+- [Small deleted topics delayed the purge of a large one](bug-small-deleted-topics-delay-purge.md)
 - [After a pause, a TLS broker leaked connections and spun](bug-spin-after-pause.md)
 - [A stale extent replaced new batches after a restore](bug-stale-extent-after-restore.md)
 - [A replaced leader answered Fetch during its last confirmation (W1, W3)](bug-stale-reads-within-confirmation.md)
+- [Stalled controller disks delayed consumers of healthy topics](bug-stalled-controllers-delay-consumers.md)
 - [`cluster start` succeeded while a partition refused writes](bug-start-ignores-min-isr.md)
 - [A refused commit stored offset 0 below the log start](bug-start-offset-below-log-start.md)
 - [Intact disks elected no leader after one start on unmounted directories](bug-start-on-unmounted-directory.md)
@@ -414,21 +476,26 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A static member that missed a rebalance kept its position in a deleted topic](bug-static-member-misses-rebalance-after-recreation.md)
 - [Disks that their proof files showed to be old were elected](bug-store-behind-proof-elected.md)
 - [Kafka Streams charged records twice after a restore](bug-streams-state-outlives-restore.md)
+- [Lookups by time in hundreds of partitions always failed](bug-time-lookup-in-bucket-times-out.md)
+- [A lookup by time of a local record needed the bucket](bug-time-lookup-of-local-record-needs-bucket.md)
 - [A lookup by time on a hung disk stalled a consumer for 30 s](bug-time-lookup-on-hung-disk.md)
 - [A timer from before two migrations expelled a live member](bug-timer-survives-migration.md)
 - [`cluster top` stalled in an outage, and then showed no groups](bug-top-stalls-in-outage.md)
 - [`topic delete` promised an undeletion that an earlier controller does not offer](bug-topic-delete-during-upgrade.md)
 - [Topic deletions blocked all group coordinators](bug-topic-deletions-block-coordinators.md)
 - [A trailing comment became part of a rack's name](bug-trailing-comment-in-rack.md)
+- [`transaction commit` also committed an aborted transaction](bug-transaction-command-ends-several-transactions.md)
 - [A transaction committed after its first records were deleted (L8)](bug-transaction-commits-without-deleted-records.md)
 - [A transaction committed without a refused batch](bug-transaction-commits-without-refused-batch.md)
 - [A transaction stayed open after a restore with `--ignore-uploads`](bug-transaction-open-after-ignored-uploads.md)
 - [A transaction was aborted in the log and committed in the bucket](bug-transaction-outcome-differs-between-tiers.md)
 - [`transaction list` and `transaction abort` missed a transaction with only offsets](bug-transaction-with-only-offsets-not-listed.md)
+- [A transactional ID waited for a deleted topic](bug-transactional-id-blocked-by-hidden-topic.md)
 - [A partition refused a Java producer after 1,024 transactions without it](bug-transactional-producer-refused-after-1024-epochs.md)
 - [A burst of read errors at start-up discarded the WAL](bug-transient-read-errors-at-start.md)
 - [Commands exited with 0 after a failed write](bug-truncated-output.md)
 - [Two logs flagged as lost keep a partition offline after a recovery (open)](bug-two-lost-logs-after-recovery.md)
+- [Two replicas on offline shards were never rebuilt](bug-two-offline-shards-never-rebuilt.md)
 - [An undeletion gave a KIP-848 partition a second owner](bug-two-owners-after-undeletion.md)
 - [Two uncommitted tails looked like a lost forced election](bug-two-tails-look-like-a-forced-election.md)
 - [A KIP-848 partition had two owners](bug-unacknowledged-partition-released.md)
@@ -436,12 +503,17 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [An unassigned replica deletes a removed tail without quarantine](bug-unassigned-tail-without-lineage.md)
 - [`--include-uncertain` counted an unrestored record as retried](bug-uncertain-record-counted-as-retried.md)
 - [Unclean elections discarded more than the operator had asked for (L13, L14)](bug-unclean-election-discards-needlessly.md)
+- [A revocation succeeded while a broker still granted the access](bug-unconfirmed-revocation.md)
 - [Two undecidable retries were guessed instead of refused (U1, U4)](bug-undecidable-retries-were-guessed.md)
 - [An undeletion gave a group offsets that it had never committed](bug-undeletion-invents-offsets.md)
+- [Three commands needed undocumented permissions](bug-undocumented-permissions.md)
 - [A deleted predecessor counted as skipped sequences](bug-unlisted-predecessor-taken-for-gap.md)
 - [The deadline for an unreadable offsets log survived its repair](bug-unreadable-log-deadline-survives-repair.md)
 - [Expiries of earlier releases were missing from the metadata](bug-unrecorded-log-start.md)
+- [`remote.storage.enable` was accepted with a bucket on which tiering cannot work](bug-unsuitable-bucket-accepted.md)
 - [Small frames with thousands of entries stalled a broker](bug-unweighed-small-frames.md)
+- [Each upload copied its batches on the state thread](bug-upload-copies-whole-object.md)
+- [A transaction whose first record was deleted did not follow its uploaded commit](bug-uploaded-commit-after-deleted-first-record.md)
 - [Valid records were refused in a new producer epoch (N7)](bug-valid-records-refused-in-new-epoch.md)
 - [`cluster verify` called an empty replica identical](bug-verify-ignores-lagging-replica.md)
 - [`cluster verify` compared caches instead of files](bug-verify-read-the-cache.md)

@@ -69,3 +69,27 @@ All but the SyncGroup depend on how one library behaves, and five on Go clients,
 
 The fixes in this table have had no tester. `limits/findings.md` lists the limits that held with a broker killed, and those that were not run at their stated value.
 Undiagnosed: a KafkaJS consumer stalled for 153 s in a run with 4,300 evictions on saturated cores, and five librdkafka producers did not end after a run with pauses and deletions.
+
+## Third testers
+
+| Part | New bugs | Held |
+|---|---|---|
+| The core, and the promises (`core-3`) | 4, all after a restore or a forced election: [a half-copied prefix](bug-half-copied-prefix-becomes-source.md) (fixed), [an aborted transaction and a revived tail](bug-restore-changes-end-of-backup.md) (in part), [missed keys](bug-consumer-misses-keys-after-forced-election.md) (open). One [lead](bug-purge-hides-forced-election.md) was confirmed and fixed | 603,000 records through 62 faults, with TLS, ACLs, clock jumps and power losses. Time bounds and upgrades were not checked |
+| The operator's tools (`operator-3`) | 8, one of them shared with the core: two losses in [the migration](bug-migration-check-passes-with-uncopied-records.md), two wrong outcomes of transactions, [`consume`](bug-consume-omits-existing-records.md), two double charges, [a lookup by time](bug-lookup-skips-records-after-clock-jump.md). Fixed, except for that shared one | Streams and MirrorMaker through an upgrade, a rollback and full disks; two copies on one bucket |
+| The overload work at its limits (`limits-2`) | 3, all fixed: [Metadata of many topics](bug-metadata-of-many-topics-fails-brokers.md), an election to a full broker, [librdkafka after a deletion](bug-librdkafka-hangs-after-topic-deletion.md) | Both transports, shedding during drains and upgrades, 100,000 topics. The limit on open files prevented 50,000 connections |
+
+The earlier 124 refusals in a power-loss campaign came from that harness, which compressed its retries differently. Four of the eight bugs of the operator's tools needed no fault.
+
+## Testers of the third fixes
+
+| Fixes | Regressions | Incomplete fixes and older bugs |
+|---|---|---|
+| Groups and transactions (`group-fixes`) | 3: a JoinGroup stopped brokers, listings omitted groups, dead members stayed | None |
+| Access and commands (`access-fixes`) | 1: a producer stayed below its quota | 4: two limits of one user, an expired authority, the migration's check |
+| Disks and controllers (`disk-fixes`) | 3: two stalls after a forced election, a needless purge | 1: the half-copied prefix through a recovery election |
+| Restores and quarantine (`restore-fixes`) | 4: a skip by a client ID, two wrong restores from quarantine, and an early divergence, which is smaller now and still open | 2, both open: a double charge after other restores, KafkaJS's busy loop |
+| The bucket (`bucket-fixes`) | 2: slow replays beside paused consumers, a probe that was not repeated | 3: a replaced credentials file, concurrent lookups, a quiet partition's bounds |
+| Clients (`client-fixes`) | librdkafka consumers stopped for good; that fix was undone | |
+
+Each bug's entry has its result. The fixes of these finds were checked with the testers' scripts, and have had no tester of their own.
+Seed 91100077 fails since these changes, and passes before them, which may only be its schedule: a restored tiered partition starts at its leader's local start, above that of another replica. It is not diagnosed.
