@@ -89,7 +89,7 @@ The earlier 124 refusals in a power-loss campaign came from that harness, which 
 | Disks and controllers (`disk-fixes`) | 3: two stalls after a forced election, a needless purge | 1: the half-copied prefix through a recovery election |
 | Restores and quarantine (`restore-fixes`) | 4: a skip by a client ID, two wrong restores from quarantine, and an early divergence, which is smaller now and still open | 2, both open: a double charge after other restores, KafkaJS's busy loop |
 | The bucket (`bucket-fixes`) | 2: slow replays beside paused consumers, a probe that was not repeated | 3: a replaced credentials file, concurrent lookups, a quiet partition's bounds |
-| Clients (`client-fixes`) | librdkafka consumers stopped for good; that fix was undone | |
+| Clients (`client-fixes`) | 2: librdkafka consumers stopped for good (that fix was undone); a reset can crash KafkaJS (open) | 1: the manual's error for librdkafka's valid records |
 
 Each bug's entry has its result. The fixes of these finds were checked with the testers' scripts, and have had no tester of their own.
 Seed 91100077 fails since these changes, and passes before them, which may only be its schedule: a restored tiered partition starts at its leader's local start, above that of another replica. It is not diagnosed.
