@@ -1,8 +1,13 @@
 package io.epochlog.server.objectstore;
 
 import io.epochlog.runtime.objectstore.ObjectStoreException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -14,14 +19,18 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.profiles.ProfileFileLocation;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 
 /** The sources of credentials. The SDK's default chain is not used, because it ends at the instance metadata service. Thread-safe. */
 final class S3Credentials implements AwsCredentialsProvider {
     private final S3Settings settings;
 
-    /** Null after a failure: a chain checks only once which profile files exist. */
+    /** Null after a failure. */
     private @Nullable AwsCredentialsProviderChain chain;
+
+    /** As of the creation of {@link #chain}, which checks only once which files exist, and reloads one only if its modification time is later. */
+    private List<Optional<ByteBuffer>> profileContents = List.of();
 
     private S3Credentials(S3Settings settings) {
         this.settings = settings;
@@ -40,6 +49,14 @@ final class S3Credentials implements AwsCredentialsProvider {
 
     @Override
     public synchronized AwsCredentials resolveCredentials() {
+        List<Optional<ByteBuffer>> newContents = List.of(
+                ProfileFileLocation.credentialsFileLocation().flatMap(S3Credentials::readFile),
+                ProfileFileLocation.configurationFileLocation().flatMap(S3Credentials::readFile));
+        if (chain != null && !newContents.equals(profileContents)) {
+            chain.close();
+            chain = null;
+        }
+        profileContents = newContents;
         AwsCredentialsProviderChain current = chain == null ? createChain() : chain;
         chain = null;
         try {
@@ -52,6 +69,15 @@ final class S3Credentials implements AwsCredentialsProvider {
             throw new ObjectStoreException("found no credentials for object.store.bucket=" + settings.bucket() + " in "
                     + S3Errors.CREDENTIAL_SOURCES + ", with object.store.instance.metadata.enable="
                     + settings.usesInstanceMetadata());
+        }
+    }
+
+    /** Returns an empty result if the file at {@code path} is unreadable, as for a missing one. */
+    private static Optional<ByteBuffer> readFile(Path path) {
+        try {
+            return Optional.of(ByteBuffer.wrap(Files.readAllBytes(path)));
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 

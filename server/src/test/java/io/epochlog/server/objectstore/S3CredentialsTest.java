@@ -12,6 +12,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,8 @@ class S3CredentialsTest {
               <AccessKeyId>%1$s</AccessKeyId><SecretAccessKey>test</SecretAccessKey>
               <SessionToken>test</SessionToken><Expiration>2999-01-01T00:00:00Z</Expiration>
             </Credentials></%1$sResult></%1$sResponse>""";
+
+    private static final String PROFILE = "[default]\naws_access_key_id=%s\naws_secret_access_key=test\n";
 
     private Path directory;
     private HttpServer sts;
@@ -74,6 +78,36 @@ class S3CredentialsTest {
                 directory.resolve("credentials"), "[default]\naws_access_key_id=test\naws_secret_access_key=test\n");
 
         assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("test");
+    }
+
+    @Test
+    void readsReplacementWithOlderModificationTime() throws IOException {
+        Path credentialsFile = Files.writeString(directory.resolve("credentials"), PROFILE.formatted("old"));
+        Path stagedFile = Files.writeString(directory.resolve("staged"), PROFILE.formatted("new"));
+        Files.setLastModifiedTime(stagedFile, FileTime.fromMillis(0));
+        assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("old");
+
+        Files.move(stagedFile, credentialsFile, StandardCopyOption.ATOMIC_MOVE);
+
+        assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("new");
+    }
+
+    @Test
+    void readsCredentialsFileThatIsCreatedBesideConfigFileWithKeys() throws IOException {
+        Files.writeString(directory.resolve("config"), PROFILE.formatted("old"));
+        assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("old");
+
+        Files.writeString(directory.resolve("credentials"), PROFILE.formatted("new"));
+
+        assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("new");
+    }
+
+    @Test
+    void keepsAssumedRoleWhileFilesAreUnchanged() throws IOException {
+        assumesRoleOfProfile();
+        sts.stop(0);
+
+        assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("AssumeRole");
     }
 
     @Test
