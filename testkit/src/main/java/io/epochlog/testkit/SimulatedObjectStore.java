@@ -92,6 +92,10 @@ public final class SimulatedObjectStore implements ObjectStore {
         incompatibility = Optional.of(cause);
     }
 
+    public void clearIncompatibility() {
+        incompatibility = Optional.empty();
+    }
+
     /** Returns the live content, which a test may change. */
     public NavigableMap<String, ByteBuffer> getObjects() {
         return objects;

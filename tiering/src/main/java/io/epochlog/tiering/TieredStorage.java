@@ -37,6 +37,10 @@ public final class TieredStorage implements RemoteStorage {
     private static final long REQUEST_TIMEOUT_MS = 2_000;
     private static final int RENEWING_BROKER_COUNT = 3;
     private static final int MAX_PROBLEM_COUNT = 10;
+    private static final long INITIAL_CHECK_BACKOFF_MS = 5_000;
+
+    /** Each check leaves versions in a bucket with versioning. */
+    private static final long MAX_CHECK_BACKOFF_MS = 3_600_000;
 
     private final TieringContext context;
     private final Uploader.Shared shared;
@@ -46,6 +50,8 @@ public final class TieredStorage implements RemoteStorage {
     private boolean ticking;
     private boolean bucketChecked;
     private boolean bucketCompatible;
+    private long checkBackoffMs = INITIAL_CHECK_BACKOFF_MS;
+    private long nextCheckMs;
 
     /** {@code localLogs} reads {@code logStore}. */
     public TieredStorage(
@@ -181,19 +187,21 @@ public final class TieredStorage implements RemoteStorage {
 
     /** The controller refuses {@code remote.storage.enable} until a bucket has passed the check of a broker. A wrong setting shows in the log until then. */
     private CompletableFuture<Boolean> registerBucket(String bucketName) {
-        if (!bucketChecked) {
+        MetadataImage image = context.controller.getImage();
+        boolean registered = !image.getRemote().bucketName().isEmpty();
+        // A transient fault, such as a corrupted response, can cause a negative result.
+        if (!bucketChecked || (!bucketCompatible && !registered && context.loop.getMonotonicMs() >= nextCheckMs)) {
             return context.callStore(ObjectStore::findIncompatibility).thenApply(incompatibility -> {
                 incompatibility.ifPresent(cause ->
                         LOG.warn("object.store.bucket={} is unsuitable for tiered storage: {}", bucketName, cause));
                 bucketCompatible = incompatibility.isEmpty();
                 bucketChecked = true;
+                nextCheckMs = context.loop.getMonotonicMs() + checkBackoffMs;
+                checkBackoffMs = Math.min(2 * checkBackoffMs, MAX_CHECK_BACKOFF_MS);
                 return true;
             });
         }
-        MetadataImage image = context.controller.getImage();
-        if (!bucketCompatible
-                || image.getFeatureVersion() < FeatureVersion.V4
-                || !image.getRemote().bucketName().isEmpty()) {
+        if (!bucketCompatible || image.getFeatureVersion() < FeatureVersion.V4 || registered) {
             return completedFuture(false);
         }
         CompletableFuture<Boolean> call = new CompletableFuture<>();

@@ -273,7 +273,7 @@ final class TieredStorageTest {
     }
 
     @Test
-    void remoteStorageIsRefusedWithIncompatibleBucket() {
+    void remoteStorageIsRefusedUntilBucketIsCompatible() {
         ClusterScenario scenario = new ClusterScenario();
         scenario.cluster.addObjectStore();
         TieredScenario tiered = new TieredScenario(scenario);
@@ -284,5 +284,10 @@ final class TieredStorageTest {
         scenario.runForMs(5_000);
 
         assertThat(tiered.requestSettings(UPLOADS)).contains("no broker has reached one that passes its check");
+
+        tiered.bucket.clearIncompatibility();
+        scenario.runForMs(30_000);
+
+        assertThat(scenario.getImage().getRemote().bucketName()).isNotEmpty();
     }
 }
