@@ -17,3 +17,12 @@ One run each of 300 MB in 150 partitions, with 50 ms for a GET. Figures below 30
 | aiokafka | 2.3 s, 300 MB | 1.6 s, 262 MB |
 | kafka-python | 44.7 s, 1,428 MB | 41.2 s, 248 MB |
 | Six slow librdkafka consumers | 16.2 s, 525 MB | 16.2 s, 284 MB |
+
+## Regression: paused consumers slowed other replays
+
+- **Found:** An independent tester, a model: `paused-consumers-slow-other-replays`.
+- **How it showed:** With 40 paused consumers and 100 ms for a GET, a replay of 160 MB took 19 s instead of 2.5 s.
+- **Cause:** Only a later Fetch or a disconnect released a connection's share. With 33 such connections, each share was one block, although the cache was idle.
+- **Fix:** A window counts only for 2 s after its last request, which is how long the cache pins its blocks.
+- **Test:** `BucketReadTest.pausedConsumersDoNotSlowOtherReplay`.
+- **Options and remainder:** Many consumers whose Fetch requests are several seconds apart can together load more than half of the cache, and then download blocks again. Each is still limited to a quarter. A longer timeout would reduce that, and slow other replays for longer after a pause.

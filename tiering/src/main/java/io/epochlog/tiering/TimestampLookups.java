@@ -2,8 +2,9 @@ package io.epochlog.tiering;
 
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.storage.common.TimestampLookup;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * S13: one leadership's lookups by timestamp among dropped records. A request for many partitions queues their reads, so a lookup waits while
@@ -20,14 +21,19 @@ final class TimestampLookups {
     /** A result ages only because the timestamps of records from the future become valid. */
     private static final long MAX_SEARCH_AGE_MS = 120_000;
 
+    /** Concurrent clients look up different times, and the retry of each needs its own search. */
+    private static final int MAX_SEARCH_COUNT = 32;
+
     private final TieringContext context;
     private final PartitionObjects objects;
-    private @Nullable Search lastSearch;
+
+    /** Least recently used first. */
+    private final SequencedMap<Query, Search> searches = new LinkedHashMap<>();
 
     /** A lookup among the records from {@code startOffset} to {@code localStartOffset}, and the later ones, which gave {@code localResult}. */
     record Query(long timestampMs, long startOffset, long localStartOffset, TimestampLookup localResult) {}
 
-    private record Search(Query query, long startMs, CompletableFuture<TimestampLookup> result) {}
+    private record Search(long startMs, CompletableFuture<TimestampLookup> result) {}
 
     TimestampLookups(TieringContext context, PartitionObjects objects) {
         this.context = context;
@@ -37,13 +43,16 @@ final class TimestampLookups {
     /** The result is {@link TimestampLookup.Interrupted} after a timeout. */
     CompletableFuture<TimestampLookup> findRecord(RemotePointer pointer, Query query, long maxValidTimestampMs) {
         long nowMs = context.loop.getMonotonicMs();
-        Search search = lastSearch;
-        if (search == null
-                || !search.query().equals(query)
-                || search.result().isCompletedExceptionally()
-                || nowMs - search.startMs() > MAX_SEARCH_AGE_MS) {
-            search = new Search(query, nowMs, startSearch(pointer, query, maxValidTimestampMs));
-            lastSearch = search;
+        searches.values()
+                .removeIf(earlier ->
+                        earlier.result().isCompletedExceptionally() || nowMs - earlier.startMs() > MAX_SEARCH_AGE_MS);
+        Search search = searches.get(query);
+        if (search == null) {
+            search = new Search(nowMs, startSearch(pointer, query, maxValidTimestampMs));
+        }
+        searches.putLast(query, search);
+        if (searches.size() > MAX_SEARCH_COUNT) {
+            searches.pollFirstEntry();
         }
         CompletableFuture<TimestampLookup> result = search.result().copy();
         scheduleTimeout(result, IDLE_TIMEOUT_MS, nowMs + MAX_WAIT_MS);

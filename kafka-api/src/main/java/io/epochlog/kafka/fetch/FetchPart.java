@@ -284,7 +284,7 @@ final class FetchPart implements FetchCursor.Listener, Prefetchable {
         checking = false;
         if (!closed) {
             if (remoteWindow != null) {
-                remoteWindow.admitReaders();
+                remoteWindow.admitReaders(context.getLoop().getMonotonicMs());
             }
             longPoll.startWait(
                     cursors.getPendingCursors(),

@@ -1,8 +1,10 @@
 package io.epochlog.kafka.fetch;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 
 /**
@@ -25,11 +27,21 @@ final class RemoteWindow {
 
     private int maxBlockCount = INITIAL_BLOCK_COUNT;
     private int freeBlockCount = INITIAL_BLOCK_COUNT;
-    private boolean active;
 
-    /** Counts the windows of a shard whose last request read from the bucket. */
+    /** Counts the windows of a shard whose last request read from the bucket, and is recent. */
     static final class Shard {
-        private int activeWindowCount;
+        /** The cache pins unread blocks for this long. A paused consumer sends no request, so only a timeout releases its share. */
+        private static final long IDLE_TIMEOUT_MS = 2_000;
+
+        /** The time of each active window's last request, the oldest first. */
+        private final SequencedMap<RemoteWindow, Long> lastRequestTimesMs = new LinkedHashMap<>();
+
+        private void markActive(RemoteWindow window, long nowMs) {
+            lastRequestTimesMs.putLast(window, nowMs);
+            while (nowMs - lastRequestTimesMs.firstEntry().getValue() > IDLE_TIMEOUT_MS) {
+                lastRequestTimesMs.pollFirstEntry();
+            }
+        }
     }
 
     RemoteWindow(Shard shard) {
@@ -38,16 +50,17 @@ final class RemoteWindow {
 
     void addReader(RemoteReader reader) {
         readers.add(reader);
-        setActive(true);
     }
 
     void removeReader(RemoteReader reader) {
         readers.remove(reader);
-        setActive(active && !readers.isEmpty());
+        if (readers.isEmpty()) {
+            shard.lastRequestTimesMs.remove(this);
+        }
     }
 
     /** Assigns the free space to the waiting readers. Called once per request, after its positions are checked. */
-    void admitReaders() {
+    void admitReaders(long nowMs) {
         List<RemoteReader> waitingReaders = new ArrayList<>();
         List<RemoteReader> activeReaders =
                 readers.stream().filter(RemoteReader::startRequest).toList();
@@ -58,10 +71,15 @@ final class RemoteWindow {
                 waitingReaders.add(reader);
             }
         }
-        setActive(!activeReaders.isEmpty());
+        if (activeReaders.isEmpty()) {
+            shard.lastRequestTimesMs.remove(this);
+        } else {
+            shard.markActive(this, nowMs);
+        }
         if (blockBytes > 0) {
-            long shareBytes =
-                    activeReaders.getFirst().getCacheBytes() / 2 / Math.max(MIN_SHARE_COUNT, shard.activeWindowCount);
+            long shareBytes = activeReaders.getFirst().getCacheBytes()
+                    / 2
+                    / Math.max(MIN_SHARE_COUNT, shard.lastRequestTimesMs.size());
             maxBlockCount = Math.clamp(shareBytes / blockBytes, 1, MAX_BLOCK_COUNT);
         }
         freeBlockCount = maxBlockCount
@@ -82,12 +100,5 @@ final class RemoteWindow {
     /** Accounts for a cached block that a reader has found since {@link #admitReaders}. */
     void addCachedBlock() {
         freeBlockCount--;
-    }
-
-    private void setActive(boolean newActive) {
-        if (active != newActive) {
-            active = newActive;
-            shard.activeWindowCount += active ? 1 : -1;
-        }
     }
 }

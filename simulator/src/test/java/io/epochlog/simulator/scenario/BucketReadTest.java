@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S13, S14: when reads need the bucket, and how they share it. */
 final class BucketReadTest {
@@ -101,20 +103,46 @@ final class BucketReadTest {
     @Test
     void repeatedTimeLookupDownloadsNothing() {
         ClusterScenario scenario = createDroppedPartitions();
-        ListOffsetsRequestData request = new ListOffsetsRequestData()
-                .setReplicaId(-1)
-                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
-                        .setName(Scenario.TOPIC_NAME)
-                        .setPartitions(IntStream.range(0, PARTITION_COUNT)
-                                .mapToObj(index ->
-                                        new ListOffsetsRequestData.ListOffsetsPartition().setPartitionIndex(index))
-                                .toList())));
+        ListOffsetsRequestData request = createTimeLookup(0);
         var response = (ListOffsetsResponseData) scenario.connectClient(A).callApi(request, 7);
         assertThat(response.topics().getFirst().partitions()).allMatch(partition -> partition.offset() == 0);
         long initialBytes = scenario.cluster.getCount("tiering_read_bytes_total");
 
         assertThat(scenario.connectClient(A).callApi(request, 7)).isEqualTo(response);
         assertThat(scenario.cluster.getCount("tiering_read_bytes_total")).isEqualTo(initialBytes);
+    }
+
+    @Test
+    void timeLookupKeepsResultOfLookupForOtherTime() {
+        ClusterScenario scenario = createDroppedPartitions();
+        KafkaTestClient client = scenario.connectClient(A);
+        var response = (ListOffsetsResponseData) client.callApi(createTimeLookup(0), 7);
+        assertThat(response.topics().getFirst().partitions()).allMatch(partition -> partition.offset() == 0);
+        client.callApi(createTimeLookup(ListOffsetsRequest.MAX_TIMESTAMP), 7);
+        long initialBytes = scenario.cluster.getCount("tiering_read_bytes_total");
+
+        assertThat(client.callApi(createTimeLookup(0), 7)).isEqualTo(response);
+        assertThat(scenario.cluster.getCount("tiering_read_bytes_total")).isEqualTo(initialBytes);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void timeLookupOfNewestRecordNeedsNoBucketAfterLocalRetentionIsAdded() {
+        String result = runSetUp(() -> {
+            TieredScenario tiered = new TieredScenario(TieredScenario.UPLOADS);
+            tiered.produceBatches(100);
+            tiered.awaitCompleteBucket();
+            tiered.alterSettings(Map.of("local.retention.bytes", "12000"));
+            tiered.scenario.runForMs(10_000);
+            tiered.bucket.setStopped(true);
+            tiered.scenario.getNode(A).kill();
+            tiered.scenario.awaitLeader(2, B);
+            tiered.scenario.runForMs(3_000);
+            assertThat(tiered.scenario.getLog(B).getLogStartOffset()).isBetween(1L, 900L);
+            return tiered.connectLeader().listOffset(999);
+        });
+
+        assertThat(result).isEqualTo("offset=999");
     }
 
     @Test
@@ -195,6 +223,44 @@ final class BucketReadTest {
         });
 
         assertThat(downloadedBytes).isLessThan(2L * PARTITION_COUNT * BLOCK_VALUE_BYTES);
+    }
+
+    @Test
+    void pausedConsumersDoNotSlowOtherReplay() {
+        assertThat(measureReplayMs(10)).isLessThan(measureReplayMs(0) * 5 / 4);
+    }
+
+    /** Returns the duration of a replay that starts 5 s after the last Fetch of {@code pausedConsumerCount} other connections. */
+    private static long measureReplayMs(int pausedConsumerCount) {
+        ClusterScenario scenario = createDroppedPartitions();
+        for (int index = 0; index < pausedConsumerCount; index++) {
+            KafkaTestClient pausedClient = scenario.connectClient(A);
+            fetchPartitions(scenario, pausedClient, List.of(0));
+            assertThat(fetchPartitions(scenario, pausedClient, List.of(0))).containsExactly(0);
+        }
+        scenario.runForMs(5_000);
+        Objects.requireNonNull(scenario.cluster.findObjectStore()).setResponseDelayMs(500);
+        KafkaTestClient client = scenario.connectClient(A);
+        List<Integer> unreadIndexes =
+                new ArrayList<>(IntStream.range(1, PARTITION_COUNT).boxed().toList());
+        long startMs = scenario.simulation.getNowMs();
+        for (int fetchCount = 0; !unreadIndexes.isEmpty(); fetchCount++) {
+            assertThat(fetchCount).isLessThan(1_000);
+            unreadIndexes.removeAll(fetchPartitions(scenario, client, unreadIndexes));
+        }
+        return scenario.simulation.getNowMs() - startMs;
+    }
+
+    private static ListOffsetsRequestData createTimeLookup(long timestampMs) {
+        return new ListOffsetsRequestData()
+                .setReplicaId(-1)
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(Scenario.TOPIC_NAME)
+                        .setPartitions(IntStream.range(0, PARTITION_COUNT)
+                                .mapToObj(index -> new ListOffsetsRequestData.ListOffsetsPartition()
+                                        .setPartitionIndex(index)
+                                        .setTimestamp(timestampMs))
+                                .toList())));
     }
 
     /** Returns a scenario in which broker A leads all partitions, and only the bucket has their one batch. */
