@@ -162,26 +162,20 @@ final class BucketReadTest {
     @Test
     void intactUploadReplacesBatchThatIsDamagedOnAllReplicas() {
         String result = runSetUp(() -> {
-            TieredScenario tiered = new TieredScenario(TieredScenario.UPLOADS);
-            ClusterScenario scenario = tiered.scenario;
-            tiered.produceBatches(6);
-            tiered.awaitCompleteBucket();
-            // The first start checkpoints what it has replayed, and the second empties the cache.
-            for (int restartCount = 0; restartCount < 2; restartCount++) {
-                List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
-                scenario.recoverBrokers(A, B, C);
-                scenario.runForMs(800);
-            }
-            List.of(A, B, C)
-                    .forEach(brokerId ->
-                            DamageTest.flipBits(scenario.getNode(brokerId).getDisk(), PARTITION_ID, 0, 2));
-            tiered.connectLeader().fetchRecords(0, -1);
-            scenario.runForMs(30_000);
-            tiered.connectLeader().fetchRecords(0, -1);
+            TieredScenario tiered = createDamagedUploadedBatch();
             return tiered.connectLeader().fetchRecords(0, -1);
         });
 
         assertThat(result).startsWith("offsets=[0,");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void timeLookupFindsUploadOfBatchThatIsDamagedOnAllReplicas() {
+        String result =
+                runSetUp(() -> createDamagedUploadedBatch().connectLeader().listOffset(5));
+
+        assertThat(result).isEqualTo("offset=5");
     }
 
     @Test
@@ -249,6 +243,27 @@ final class BucketReadTest {
             unreadIndexes.removeAll(fetchPartitions(scenario, client, unreadIndexes));
         }
         return scenario.simulation.getNowMs() - startMs;
+    }
+
+    /** Returns a scenario in which the first batch is intact only in the bucket, and a Fetch has found the damage. */
+    private static TieredScenario createDamagedUploadedBatch() {
+        TieredScenario tiered = new TieredScenario(TieredScenario.UPLOADS);
+        ClusterScenario scenario = tiered.scenario;
+        tiered.produceBatches(6);
+        tiered.awaitCompleteBucket();
+        // The first start checkpoints what it has replayed, and the second empties the cache.
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+            scenario.recoverBrokers(A, B, C);
+            scenario.runForMs(800);
+        }
+        List.of(A, B, C)
+                .forEach(brokerId ->
+                        DamageTest.flipBits(scenario.getNode(brokerId).getDisk(), PARTITION_ID, 0, 2));
+        tiered.connectLeader().fetchRecords(0, -1);
+        scenario.runForMs(30_000);
+        tiered.connectLeader().fetchRecords(0, -1);
+        return tiered;
     }
 
     private static ListOffsetsRequestData createTimeLookup(long timestampMs) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads, drops and reads of a healthy cluster. */
 final class TieredStorageTest {
@@ -289,5 +290,27 @@ final class TieredStorageTest {
         scenario.runForMs(30_000);
 
         assertThat(scenario.getImage().getRemote().bucketName()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void remoteStorageIsRefusedAfterRegisteredBucketGetsVersioning() {
+        TieredScenario tiered = Scenario.runSetUp(() -> {
+            ClusterScenario scenario = new ClusterScenario();
+            scenario.cluster.addObjectStore();
+            TieredScenario registered = new TieredScenario(scenario);
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+            scenario.recoverBrokers(A, B, C);
+            scenario.waitUntil(
+                    () -> !scenario.getImage().getRemote().bucketName().isEmpty());
+            registered.bucket.setIncompatibility("it has versioning");
+            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+            scenario.recoverBrokers(A, B, C);
+            scenario.waitUntil(scenario.cluster::isHealthy);
+            scenario.runForMs(5_000);
+            return registered;
+        });
+
+        assertThat(tiered.requestSettings(UPLOADS)).contains("passes its check");
     }
 }
