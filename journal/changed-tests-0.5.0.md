@@ -167,3 +167,5 @@ Each was read for timing dependence, and run on four cores that the other runs s
 - One of its author's ten runs of a new test of connections or certificates printed no result. No log of it remains, it did not repeat, and **its cause is unknown**.
 - Two premises still use real time: `SecurePortsTest` needs four handshakes within a certificate's 8 s, and `TransactionTest.consumeCommand…` needs its command to connect within 5 s.
 - The three tests that bound an allocation also pass without the optimizing compiler.
+
+`SessionClockTest` asserted that a held request pauses all timeouts without a bound, which was the bug. A reader who did not write its replacement found that one as strict: it asserts exact times for one hold and for overlapping ones.
