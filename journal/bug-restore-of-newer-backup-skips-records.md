@@ -25,3 +25,5 @@ For a lower epoch without a lineage, `DivergenceLookup` answers with the end of 
 **Cost.** After a repeated restore of one backup, or a restore after a harmless recovery or over 1,023 elections, a consumer that ran in between reads the log again or needs a seek. A generation has epochs for at least 8,192 forced elections of a partition.
 
 **No fix exists** for two restores whose epochs are under 1,024 apart, or whose gaps end under 10^10 apart, if a backup of the lower one is then restored. The position equals that of a consumer that read on after this backup. Lower thresholds would hit ordinary restores.
+
+**The cost shows in an earlier reproduction.** `operator/divergence-missed-after-second-restore` requires the exact offset after two restores of one backup. It now gets offset 0 instead of 100, and fails. The consumer repeats records, and skips none.

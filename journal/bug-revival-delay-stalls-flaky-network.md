@@ -12,3 +12,5 @@ The first version made an exception for any congestion, and still stalled for 8.
 
 A leader that is cut off is replaced after `controller.broker.timeout.ms`, because a reset connection does not prove that its process has ended. With the default of 1 s, four changes therefore take 3 s
 (3.09 s in `seven-brokers`). The scenario sets 300 ms, and requires one sequence within 2 s.
+
+With the fix, all five sequences took about 1 s, and the longest stall was 2.0 s. That run had a load average of 7, and the failed ones of 55 to 114, so the host explains a part of the difference.
