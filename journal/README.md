@@ -118,6 +118,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Scale and failover figures of builds before 0.4.0](scale-before-0.4.0.md)
 - [Security](security.md)
 - [Seed campaigns during the work on 0.4.0](seed-campaigns-0.4.0.md)
+- [20,000 seeds after the fixes of stalls and access](seed-campaigns-0.5.0-stalls.md)
 - [The server's threads, sockets and JVM options](server-runtime.md)
 - [Topic settings, defaults and protected groups](settings-and-protection.md)
 - [Evidence, placement and moves with several shards](shard-placement.md)
