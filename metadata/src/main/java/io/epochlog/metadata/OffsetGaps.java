@@ -1,7 +1,6 @@
 package io.epochlog.metadata;
 
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,14 +76,12 @@ public record OffsetGaps(List<OffsetGap> gaps) {
     /**
      * R16: returns the offset from which the abandoned history of {@code epoch} can differ from a backup that lacks this epoch; or
      * {@code Long.MAX_VALUE}.
-     *
-     * @param previousEpochs gives the log's last epoch below a gap's
      */
-    public long findUnsettledOffset(int epoch, IntUnaryOperator previousEpochs) {
+    public long findUnsettledOffset(int epoch) {
         long offset = Long.MAX_VALUE;
         for (OffsetGap gap : gaps) {
             UnsettledTail tail = gap.tail();
-            if (tail != null && epoch < gap.epoch() && epoch > previousEpochs.applyAsInt(gap.epoch())) {
+            if (tail != null && epoch < gap.epoch() && epoch > tail.lastEpoch()) {
                 offset = Math.min(offset, tail.stableOffset());
             }
         }

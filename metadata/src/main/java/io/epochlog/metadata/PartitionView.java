@@ -24,7 +24,7 @@ public final class PartitionView {
     private static final int MEMBER_LENGTH = 3;
     private static final int START_LENGTH = 3;
     private static final int GAP_LENGTH = 4;
-    private static final int GAP_FLAGS_LENGTH = 3;
+    private static final int GAP_FLAGS_LENGTH = 4;
     private static final int HIDDEN_RANGE_LENGTH = 2;
 
     // The indexes of the values with a fixed position.
@@ -97,7 +97,8 @@ public final class PartitionView {
                 UnsettledTail tail = gap.tail();
                 target.addValue(encodeGapFlags(gap))
                         .addValue(tail == null ? 0 : tail.stableOffset())
-                        .addValue(tail == null ? 0 : tail.openOffset());
+                        .addValue(tail == null ? 0 : tail.openOffset())
+                        .addValue(tail == null ? 0 : tail.lastEpoch());
             }
         }
         return target.encodeBytes();
@@ -258,7 +259,10 @@ public final class PartitionView {
                     (flags & GAP_IGNORES_UPLOADS) != 0,
                     (flags & GAP_IS_RESTORE) != 0,
                     (flags & GAP_HAS_TAIL) != 0
-                            ? new UnsettledTail(values.getLong(flagsIndex + 1), values.getLong(flagsIndex + 2))
+                            ? new UnsettledTail(
+                                    values.getLong(flagsIndex + 1),
+                                    values.getLong(flagsIndex + 2),
+                                    values.getInt(flagsIndex + 3))
                             : null);
         }
         return List.of(gaps);

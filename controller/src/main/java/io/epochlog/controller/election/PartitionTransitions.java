@@ -113,7 +113,7 @@ public final class PartitionTransitions {
                 state.getVisibleStartOffset(),
                 false,
                 true,
-                new UnsettledTail(sharedEndOffset, sharedEndOffset));
+                new UnsettledTail(sharedEndOffset, sharedEndOffset, -1));
         return changeGaps(
                 state,
                 Stream.concat(state.offsetGaps().stream(), Stream.of(gap)).toList());

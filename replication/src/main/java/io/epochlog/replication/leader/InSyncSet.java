@@ -109,7 +109,8 @@ final class InSyncSet {
                         .mapToLong(TransactionRange::firstOffset)
                         .reduce(log.getLogEndOffset(), Math::min)
                 : log.getStableOffset();
-        return new UnsettledTail(log.getStableOffset(), openOffset);
+        return new UnsettledTail(
+                log.getStableOffset(), openOffset, log.getEndPosition().epoch());
     }
 
     /**

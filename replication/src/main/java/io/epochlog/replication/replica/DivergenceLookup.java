@@ -238,9 +238,7 @@ public final class DivergenceLookup {
         if (state == null) {
             return end;
         }
-        long unsettledOffset = state.getGaps()
-                .findUnsettledOffset(
-                        consumerEpoch, gapEpoch -> findEpochEnd(gapEpoch - 1).epoch());
+        long unsettledOffset = state.getGaps().findUnsettledOffset(consumerEpoch);
         return new LogPosition(
                 end.epoch(), Math.min(end.offset(), Math.max(unsettledOffset, state.getVisibleStartOffset())));
     }

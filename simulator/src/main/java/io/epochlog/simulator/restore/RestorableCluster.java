@@ -99,12 +99,18 @@ public final class RestorableCluster {
         // The brokers store their copies of the metadata meanwhile, as they would during a shutdown.
         simulation.runForMs(200);
         cluster.getBrokerIds().forEach(brokerId -> simulation.getNode(brokerId).kill());
+        Backup backup = captureSnapshots();
+        cluster.getBrokerIds().forEach(cluster::startNode);
+        awaitHealth();
+        return backup;
+    }
+
+    /** Copies the disks atomically, and stops no broker. */
+    public Backup captureSnapshots() {
         Map<SimulatedDisk, SimulatedDisk.Snapshot> snapshots = new LinkedHashMap<>();
         cluster.listNodeIds().stream()
                 .flatMap(nodeId -> simulation.getNode(nodeId).listDisks().stream())
                 .forEach(disk -> snapshots.put(disk, disk.captureSnapshot()));
-        cluster.getBrokerIds().forEach(cluster::startNode);
-        awaitHealth();
         return new Backup(snapshots);
     }
 
