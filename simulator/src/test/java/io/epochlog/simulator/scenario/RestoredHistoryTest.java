@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S19: a restored cluster meets the uploads, epochs and producer IDs of the history that it has abandoned. */
 final class RestoredHistoryTest {
@@ -110,6 +111,21 @@ final class RestoredHistoryTest {
         NavigableMap<Long, String> values = client.produceRecords(2);
 
         assertThat(client.readRecords(values.lastKey() - 100_000, false)).isEqualTo(values);
+    }
+
+    /** A consumer of an earlier restore can have this position, and would skip records of the backup. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void positionFarBeforeTheEndOfRestoreGapIsServed() {
+        short errorCode = Scenario.runSetUp(() -> {
+            startCluster(Map.of(), false);
+            produceRecords(1);
+            restoreBackup(restorable.createBackup());
+            long position = client.produceRecords(1).lastKey() - 2_000_000;
+            return client.fetchOnce(position, -1).errorCode();
+        });
+
+        assertThat(Errors.forCode(errorCode)).isEqualTo(Errors.NONE);
     }
 
     @Test
