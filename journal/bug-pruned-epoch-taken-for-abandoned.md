@@ -1,6 +1,6 @@
 # A consumer with a pruned epoch was rewound to the unsettled end of a backup
 
-**Found by** seeds 930004834 and 930016356. It is a regression of [the unsettled tail](bug-restore-changes-end-of-backup.md).
+**Found by** seeds 930004834, 930016356 and 940003424. It is a regression of [the unsettled tail](bug-restore-changes-end-of-backup.md).
 
 **Symptom.** After a `cluster recover` that restored nothing, a healthy consumer of a tiered partition was told a divergence at 29 instead of 33, and read records again.
 

@@ -16,7 +16,7 @@ In another run the restore kept an uncommitted tail that the live cluster had re
 
 **Tests.** `RestoredTailTest`.
 
-**Cost.** Two offsets for each restore gap, in feature version 5. A consumer can read some records again that had not changed.
+**Cost.** Two offsets and [an epoch](bug-pruned-epoch-taken-for-abandoned.md) for each restore gap, in feature version 5. A consumer can read some records again that had not changed.
 
 **Open.** A consumer that stores the offset after its last record, and has read no record from after the backup (`consumerBeforeMarkerDivergesAtTransactionThatTheRestoreAborts`, expected to fail). Partition 0 of the first script shows it.
 OffsetForLeaderEpoch has no isolation level, and a recovery cannot tell a restore from a restart, so its request equals that of those healthy consumers. The same holds after snapshots of running brokers, until the next epoch.
@@ -26,3 +26,22 @@ Its suggestion, to judge by the position, does not work for OffsetForLeaderEpoch
 
 That tester also had consumers repeat up to 11 records after a backup under load (`restore-rewinds-settled-consumer`), because any difference between the replicas' ends selected the saved high watermark.
 The answer is now at least the shortest replica's end. The records above it are still repeated if the abandoned history kept them, which no node knows.
+
+## A second attempt at the open cases
+
+An answer to OffsetForLeaderEpoch depends only on the epoch and on the cluster's disks. Each case has a twin with the same epoch and disks, in which the present answer is exact. `RestoredTailTest` has an expected failure for each.
+
+| Case | Twin |
+|---|---|
+| The consumer stopped before the marker | A `read_uncommitted` consumer after a power loss and a recovery, or any consumer that has read those offsets after the restore |
+| The backup is of running brokers, so the marker has the record's epoch | The same |
+| The brokers are restored under running controllers | A `read_uncommitted` consumer after any forced election that cuts a transaction |
+| Both histories have kept an uncommitted tail, and the consumer is told too early | The abandoned history elected the shortest replica, so a later answer would skip records |
+
+| Option | Result |
+|---|---|
+| Forced elections record the oldest open transaction too | Built and undone. It fixes the third case, and 400 transaction seeds passed. But it rewinds the twin after ordinary forced elections, which are promised the exact offset, and it misses consumers with the forced leader's last epoch |
+| Learn the isolation level from the connection's earlier requests | Not built. After every recovery, `read_committed` consumers pass those offsets with the old epoch while the balancer moves leaders, and would be rewound |
+| Also serve those records under the restore's epoch, so that only positions from before it have the old one | Not built. It rewrites batch headers in local, follower and bucket reads, and needs a second validation, since the first precedes any Fetch |
+| Abort open transactions whenever all replicas restart, so that both histories agree | Not built. Producers that survive a power loss today would be fenced, and snapshots restart nothing |
+| The restore discards the uncommitted tail, so that the early answer is exact | Not built. The saved high watermark lags, so acknowledged records would be lost |
