@@ -21,8 +21,4 @@ The remaining stalls are the client's exponential backoff, up to 30 s. The earli
 - **Not built:** Resets for KafkaJS's consumers, which by their source refresh Metadata only after a FIN.
 - **Tests:** `ProduceTest.endsOnlyConnectionsOfKafkaJsProducersWithReset`, `DeposedBrokerTest`, `KafkaListenerTest`, `FrozenConnectionsTest`.
 
-## Regression (open)
-
-An independent tester, a model, crashed KafkaJS in 4 of 4 broker restarts (`kafkajs-stalls-after-reset-truncates-response`), with a round trip of 160 ms, 1,200 partitions and `metadataMaxAge: 500`.
-A reset discards the unsent part of a response, and KafkaJS appends the next connection's bytes to it. With default settings it was not shown.
-The fix stays: the stall was silent and permanent, and needed no special setting. **Left to try:** a FIN while a response of more than one segment is unacknowledged.
+The reset then [truncated large responses](bug-reset-truncates-response.md).

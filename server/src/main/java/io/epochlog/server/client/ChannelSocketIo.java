@@ -6,12 +6,10 @@ import io.epochlog.server.security.TlsContext;
 import io.epochlog.server.security.TlsInputMeter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,15 +95,6 @@ final class ChannelSocketIo extends ChannelInboundHandlerAdapter implements Sock
     public long countPendingBytes() {
         ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
         return output == null ? 0 : output.totalPendingWriteBytes() - output.currentProgress();
-    }
-
-    @Override
-    public void enableResetOnClose() {
-        try {
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
-        } catch (ChannelException _) {
-            // The channel has closed.
-        }
     }
 
     @Override

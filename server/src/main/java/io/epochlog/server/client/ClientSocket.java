@@ -65,6 +65,7 @@ final class ClientSocket implements SocketIo.Listener {
     /** Whether the incomplete request has lost its admission. */
     private boolean stalled;
 
+    private @Nullable ResetOnClose resetOnClose;
     private @Nullable ResponseBacklog backlog;
     private boolean writingBacklog;
     private long reportedSharedBytes;
@@ -90,6 +91,7 @@ final class ClientSocket implements SocketIo.Listener {
     private long certificateExpiryMs = Long.MAX_VALUE;
 
     private boolean authenticated;
+    private boolean resetRequested;
     private boolean awaitingFirstRequest = true;
     private boolean reading = true;
 
@@ -132,6 +134,7 @@ final class ClientSocket implements SocketIo.Listener {
         outputPending = previous.outputPending;
         certificateExpiryMs = previous.certificateExpiryMs;
         prefixRejected = previous.prefixRejected;
+        resetRequested = previous.resetRequested;
         awaitingFirstRequest = false;
         // An admission was the previous shard's memory.
         admission = framer.getAnnouncedBytes() >= LARGE_REQUEST_BYTES ? Admission.NEEDED : Admission.GRANTED;
@@ -143,6 +146,9 @@ final class ClientSocket implements SocketIo.Listener {
         connectedMs = inputProgressMs;
         owner.addSocket(this);
         io.registerSocket();
+        if (resetRequested) {
+            enableResetOnClose();
+        }
     }
 
     /** Ends this object's part without closing the channel, and then runs {@code onDetached}. */
@@ -176,6 +182,7 @@ final class ClientSocket implements SocketIo.Listener {
         if (!authenticated) {
             updateAuthentication();
         }
+        resumeResetIfAcknowledged();
         long nowNanos = loop.beginEvent();
         loop.getReadStatistics()
                 .recordRead(input.remaining(), TimeUnit.NANOSECONDS.toMillis(nowNanos) - inputProgressMs);
@@ -285,8 +292,9 @@ final class ClientSocket implements SocketIo.Listener {
     }
 
     void enableResetOnClose() {
-        if (!closed) {
-            io.enableResetOnClose();
+        resetRequested = true;
+        if (!closed && !moving && resetOnClose == null) {
+            resetOnClose = new ResetOnClose(loop, channel, () -> unsentBytes > 0 || backlog != null);
         }
     }
 
@@ -323,6 +331,7 @@ final class ClientSocket implements SocketIo.Listener {
             backlog = null;
         }
         framer.discardIncompleteRequest();
+        resumeResetIfAcknowledged();
         leaveLoop();
         io.closeSocket();
         // A separate task, because the caller can be the session.
@@ -381,10 +390,27 @@ final class ClientSocket implements SocketIo.Listener {
             outputProgressMs = loop.getEventMs();
         }
         outputPending = true;
+        if (resetOnClose != null) {
+            resetOnClose.prepareWrite(bytes.remaining());
+        }
         io.writeBytes(bytes);
+        // The write can have closed this socket.
+        if (resetOnClose != null) {
+            resetOnClose.completeWrite();
+        }
+    }
+
+    private void resumeResetIfAcknowledged() {
+        if (resetOnClose != null) {
+            resetOnClose.resumeIfAcknowledged();
+        }
     }
 
     private void leaveLoop() {
+        if (resetOnClose != null) {
+            resetOnClose.cancelChecks();
+            resetOnClose = null;
+        }
         owner.addBufferedBytes(-accountedBytes);
         accountedBytes = 0;
         owner.removeSocket(this);

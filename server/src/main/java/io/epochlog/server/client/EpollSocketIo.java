@@ -108,17 +108,6 @@ final class EpollSocketIo implements SocketIo, EpollIoHandle, Prefetchable {
     }
 
     @Override
-    public void enableResetOnClose() {
-        if (!closed) {
-            try {
-                socket.setSoLinger(0);
-            } catch (IOException | ChannelException _) {
-                // The next read reports a broken connection.
-            }
-        }
-    }
-
-    @Override
     public void closeSocket() {
         if (closed) {
             return;

@@ -21,9 +21,6 @@ interface SocketIo {
         return 0;
     }
 
-    /** Sets {@code SO_LINGER} to 0, which the watchdog also obeys. */
-    void enableResetOnClose();
-
     /** Closes the socket without waiting for unsent bytes. */
     void closeSocket();
 

@@ -12,8 +12,8 @@ import java.util.Objects;
  * broker's own {@code close} keeps its effect.
  *
  * <p>A reset is never retransmitted, so each connection first gets a FIN, which is. The reset follows once the client has
- * acknowledged that. It discards the unread requests, which the client is by then sending to another broker. A socket with
- * {@code SO_LINGER} of 0 gets only the reset, as it would from {@code close}.
+ * acknowledged that. It discards the unread requests, which the client is by then sending to another broker. A socket that
+ * the broker has marked through {@code SO_LINGER} gets only the reset, once the client has acknowledged its output.
  */
 final class FrozenConnections implements AutoCloseable {
     private final SocketCalls calls = new SocketCalls();
@@ -38,27 +38,25 @@ final class FrozenConnections implements AutoCloseable {
 
     /** Ends every connection of the Kafka ports, and returns their number. */
     int disconnectClients() {
-        int resetCount = 0;
         for (int descriptor : listSocketDescriptors()) {
             int socket = calls.duplicateDescriptor(processDescriptor, descriptor);
             if (!kafkaPorts.contains(calls.getLocalPort(socket))) {
                 calls.closeDescriptor(socket);
             } else if (calls.isListening(socket)) {
                 listeners.add(socket);
-            } else if (calls.isResetOnClose(socket)) {
-                calls.resetAndClose(socket);
-                resetCount++;
             } else {
-                calls.shutDownOutput(socket);
+                if (!calls.isResetRequested(socket)) {
+                    calls.shutDownOutput(socket);
+                }
                 closingSockets.add(socket);
             }
         }
-        int connectionCount = resetCount + closingSockets.size();
+        int connectionCount = closingSockets.size();
         resetConnections();
         return connectionCount;
     }
 
-    /** Resets the connections whose FIN has arrived, and new ones: the kernel completes handshakes for a frozen process. */
+    /** Resets the connections whose output has arrived, and new ones: the kernel completes handshakes for a frozen process. */
     void resetConnections() {
         closingSockets.removeIf(socket -> {
             boolean acknowledged = !calls.hasUnacknowledgedOutput(socket);

@@ -80,10 +80,10 @@ final class SocketCalls {
         return buffer.get(JAVA_INT, 0) != 0;
     }
 
-    /** Returns whether {@code SO_LINGER} is on with a timeout of 0. */
-    boolean isResetOnClose(int socket) {
+    /** Returns whether {@code SO_LINGER} is on, or has kept a timeout. Only the broker's {@code ResetOnClose} sets either. */
+    boolean isResetRequested(int socket) {
         callFunction("getsockopt", socket, SOL_SOCKET, SO_LINGER, buffer.address(), resetBuffer());
-        return buffer.get(JAVA_INT, 0) != 0 && buffer.get(JAVA_INT, Integer.BYTES) == 0;
+        return buffer.get(JAVA_INT, 0) != 0 || buffer.get(JAVA_INT, Integer.BYTES) != 0;
     }
 
     /** A FIN counts as one byte. */

@@ -18,6 +18,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -54,12 +55,14 @@ class KafkaListenerTest {
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
     private final List<Socket> sockets = new ArrayList<>();
     private final Set<SocketAddress> trackedAddresses = ConcurrentHashMap.newKeySet();
+    private final Transport transport;
     private final IoLoop stateLoop;
     private final List<IoLoop> networkLoops;
     private KafkaListener listener;
     private int port;
 
     KafkaListenerTest(Transport transport, int networkThreadCount) {
+        this.transport = transport;
         stateLoop = fixture.startLoop(transport);
         networkLoops = Stream.generate(() -> fixture.startLoop(transport))
                 .limit(networkThreadCount)
@@ -343,6 +346,32 @@ class KafkaListenerTest {
     }
 
     @Test
+    void resetDoesNotTruncateUnacknowledgedResponse() throws Exception {
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connectWithResetOnClose();
+        // The response exceeds the client's window, so its end is still in the broker's kernel at the close.
+        sendRequest(socket, encodeInt(8_000));
+        sendRequest(socket, EchoSession.CLOSE);
+        assertThat(takeNext(events)).isEqualTo("closed");
+
+        assertThat(readResponse(socket)).hasSize(8_000);
+    }
+
+    @Test
+    void resetResumesOnceLargeResponseIsAcknowledged() throws Exception {
+        Assumptions.assumeTrue(transport != Transport.NIO, "the JDK's sockets resume it only after a delay");
+        startListener(ClientLimits.DEFAULTS);
+        Socket socket = connectWithResetOnClose();
+        sendRequest(socket, encodeInt(8_000));
+        assertThat(readResponse(socket)).hasSize(8_000);
+        assertAnswers(socket);
+
+        sendRequest(socket, EchoSession.CLOSE);
+
+        assertThatThrownBy(() -> socket.getInputStream().read()).hasMessage("Connection reset");
+    }
+
+    @Test
     void holdsRequestsWhilePaused() throws Exception {
         startListener(ClientLimits.DEFAULTS);
         Socket socket = connect();
@@ -556,6 +585,22 @@ class KafkaListenerTest {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(LoopFixture.TIMEOUT_MS);
         sockets.add(socket);
+        return socket;
+    }
+
+    /** The socket has the smallest receive buffer. */
+    private Socket connectWithResetOnClose() throws Exception {
+        Socket socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(1);
+        socket.setSoTimeout(LoopFixture.TIMEOUT_MS);
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        sendRequest(socket, EchoSession.PAUSE);
+        ClientConnection connection = (ClientConnection) takeNext(events);
+        runOnLoop(stateLoop, () -> {
+            connection.enableResetOnClose();
+            connection.setReadingPaused(false);
+        });
         return socket;
     }
 

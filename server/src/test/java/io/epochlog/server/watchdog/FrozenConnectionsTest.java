@@ -50,6 +50,31 @@ class FrozenConnectionsTest {
         }
     }
 
+    @Test
+    void resetsMarkedSocketOnlyAfterItsOutputIsAcknowledged() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket();
+                FrozenConnections connections = openConnections(listener.getLocalPort())) {
+            client.setReceiveBufferSize(1);
+            client.connect(listener.getLocalSocketAddress());
+            try (Socket accepted = listener.accept()) {
+                accepted.setSoLinger(true, 1);
+                accepted.setSoLinger(false, 0);
+                accepted.getOutputStream().write(new byte[8_000]);
+
+                connections.disconnectClients();
+
+                assertThat(client.getInputStream().readNBytes(8_000)).hasSize(8_000);
+                // The request carries the last acknowledgement.
+                client.getOutputStream().write(1);
+                assertThat(accepted.getInputStream().read()).isOne();
+                connections.resetConnections();
+                client.setSoTimeout(30_000);
+                assertThatThrownBy(() -> client.getInputStream().read()).hasMessage("Connection reset");
+            }
+        }
+    }
+
     private static FrozenConnections openConnections(int port) {
         try {
             return new FrozenConnections(ProcessHandle.current().pid(), List.of(port));
