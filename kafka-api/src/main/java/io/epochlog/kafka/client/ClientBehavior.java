@@ -65,6 +65,11 @@ public enum ClientBehavior {
      * cause that. Recognized only together with the version of its Produce request.
      */
     MAY_STALL_AFTER_FIN,
+    /**
+     * If a leadership leaves and returns while its thread for that broker is busy, it moves the partition to the interim leader, and
+     * stays there until it learns another leader ID. It accepts another ID in the same leader epoch.
+     */
+    MAY_STAY_AT_FORMER_LEADER,
     /** Sends every open batch while {@code buffer.memory} is exhausted, and obeys {@code throttle_time_ms}. */
     SKIPS_LINGER_WITHOUT_BUFFERS,
     /** Can send a Produce request without batches while it waits for other responses, and takes nothing from its response. */

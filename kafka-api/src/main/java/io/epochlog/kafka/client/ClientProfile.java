@@ -16,6 +16,7 @@ import static io.epochlog.kafka.client.ClientBehavior.MAY_FAIL_AFTER_DISCONNECT;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_KEEP_TIMESTAMPS;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_POOL_CONNECTIONS;
 import static io.epochlog.kafka.client.ClientBehavior.MAY_STALL_AFTER_FIN;
+import static io.epochlog.kafka.client.ClientBehavior.MAY_STAY_AT_FORMER_LEADER;
 import static io.epochlog.kafka.client.ClientBehavior.MERGES_LISTINGS;
 import static io.epochlog.kafka.client.ClientBehavior.NEEDS_TOPIC_CREATION;
 import static io.epochlog.kafka.client.ClientBehavior.NEVER_PIPELINES_CHANGES;
@@ -64,6 +65,7 @@ public final class ClientProfile {
                             .or(client -> client.software().version().contains("rdkafka")),
                     RETRIES_EVERY_BATCH,
                     HANGS_AFTER_TOPIC_DELETION,
+                    MAY_STAY_AT_FORMER_LEADER,
                     RETRIES_IN_ORDER,
                     DISCONNECTS_AFTER_TIMEOUT,
                     LISTS_CONCURRENTLY),

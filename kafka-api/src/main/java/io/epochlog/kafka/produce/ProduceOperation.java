@@ -10,11 +10,14 @@ import io.epochlog.kafka.codec.ProduceResponseWriter;
 import io.epochlog.kafka.codec.ProduceResult;
 import io.epochlog.kafka.codec.TopicKey;
 import io.epochlog.kafka.common.ApiError;
+import io.epochlog.kafka.common.LeaderResolver.LeaderHint;
 import io.epochlog.kafka.connection.ResponseFrame;
 import io.epochlog.kafka.session.BrokerContext;
 import io.epochlog.kafka.session.Exchange;
 import io.epochlog.kafka.session.OrderedRequest;
 import io.epochlog.kafka.session.RefusalLog;
+import io.epochlog.kafka.session.Session;
+import io.epochlog.metadata.BrokerState;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.replication.api.AppendCallback;
@@ -588,9 +591,22 @@ final class ProduceOperation implements ResponseFrame {
         }
 
         private void addLeaderHint(Topic hintedTopic) {
-            currentLeader = CurrentLeader.convertHint(
-                    context.leaders().findHint(hintedTopic, partitionIndex),
-                    exchange.getSession().getListener().name());
+            Session session = exchange.getSession();
+            LeaderHint hint = context.leaders().findHint(hintedTopic, partitionIndex);
+            BrokerState self = context.getImage().findBroker(context.runtime().nodeId());
+            if (hint != null
+                    && self != null
+                    && session.getProfile().hasBehavior(ClientBehavior.MAY_STAY_AT_FORMER_LEADER)
+                    && session.getOrCreateLeaderHints()
+                            .recordHint(
+                                    new PartitionId(hintedTopic.id(), partitionIndex),
+                                    hint.epoch(),
+                                    context.getLoop().getMonotonicMs())) {
+                // The client's next Metadata or hint is then a change of the leader ID, which it follows.
+                hint = new LeaderHint(self, hint.epoch());
+            }
+            currentLeader =
+                    CurrentLeader.convertHint(hint, session.getListener().name());
         }
     }
 }

@@ -3,6 +3,7 @@ package io.epochlog.kafka.session;
 import io.epochlog.kafka.client.ClientBehavior;
 import io.epochlog.kafka.client.ClientProfile;
 import io.epochlog.kafka.client.ConsumerState;
+import io.epochlog.kafka.client.LeaderHintHistory;
 import io.epochlog.kafka.client.MetadataRequestState;
 import io.epochlog.kafka.client.ProducerPacer;
 import io.epochlog.kafka.connection.ClientConnection;
@@ -36,6 +37,7 @@ public abstract class ClientState implements ClientSession {
     /** Exists while the producer may have exhausted its buffers. */
     private @Nullable ProducerPacer pacer;
 
+    private @Nullable LeaderHintHistory leaderHints;
     private boolean resetOnClose;
     private long connectionId;
     private ClientProfile profile = ClientProfile.UNKNOWN;
@@ -76,6 +78,7 @@ public abstract class ClientState implements ClientSession {
         changeOrigin = previous.changeOrigin.createCopy(this);
         consumerState = previous.consumerState;
         metadataRequestState = previous.metadataRequestState;
+        leaderHints = previous.leaderHints;
         clientId = previous.clientId;
         connectionId = previous.connectionId;
         profile = previous.profile;
@@ -207,6 +210,13 @@ public abstract class ClientState implements ClientSession {
 
     public MetadataRequestState getMetadataRequestState() {
         return metadataRequestState;
+    }
+
+    public LeaderHintHistory getOrCreateLeaderHints() {
+        if (leaderHints == null) {
+            leaderHints = new LeaderHintHistory();
+        }
+        return leaderHints;
     }
 
     public ConsumerState getConsumerState() {

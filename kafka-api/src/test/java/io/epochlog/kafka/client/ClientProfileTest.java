@@ -40,6 +40,7 @@ final class ClientProfileTest {
                         ClientBehavior.HANGS_AFTER_TOPIC_DELETION,
                         ClientBehavior.RETRIES_IN_ORDER,
                         ClientBehavior.DISCONNECTS_AFTER_TIMEOUT,
+                        ClientBehavior.MAY_STAY_AT_FORMER_LEADER,
                         ClientBehavior.LISTS_CONCURRENTLY);
     }
 
