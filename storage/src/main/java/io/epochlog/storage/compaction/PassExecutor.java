@@ -34,6 +34,7 @@ final class PassExecutor {
     private final LogTransactions transactions;
     private final Runnable onCancellation;
     private final long generation;
+    private final long point;
     private final long cleanedOffset;
     private long replacementCount;
     private boolean failurePersistent;
@@ -61,6 +62,7 @@ final class PassExecutor {
         this.onCancellation = onCancellation;
         this.transactions = transactions;
         generation = log.getGeneration();
+        point = log.getCompaction().point();
         cleanedOffset = log.getCompaction().cleanedOffset();
         replacementCount = log.getReplacementCount();
     }
@@ -141,10 +143,11 @@ final class PassExecutor {
         }
     }
 
-    /** A repair can bring back records that the pass has already removed. */
+    /** A repair can bring back records that the pass has already removed, and an empty follower adopts its leader's point. */
     private boolean isCanceled() {
         return generation != log.getGeneration()
                 || replacementCount != log.getReplacementCount()
+                || point > log.getCompaction().point()
                 || cleanedOffset != log.getCompaction().cleanedOffset();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.metadata.LogPosition;
 import io.epochlog.storage.KeyedLog;
 import io.epochlog.storage.StoreFixture;
+import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.ReadResult;
 import io.epochlog.storage.common.TimestampLookup;
 import io.epochlog.storage.producer.BatchMatch;
@@ -300,6 +301,26 @@ final class CompactionTest {
         fixture.openStore();
         log.awaitPasses();
         assertThat(log.readRecords()).containsExactly("1:a", "2:b=1");
+    }
+
+    /** A follower whose records are all deleted adopts the state of its new leader, which can lack the point. */
+    @Test
+    void passIsCanceledIfThePointDecreases() {
+        log.commitRecords("a=1", "a=2");
+        fixture.forceCheckpoint();
+        log.getLog().advanceLogStart(2);
+        fixture.node.stallLoops("storage-producers", 1_000);
+        log.raisePoint(2);
+        fixture.simulation.runForMs(500);
+        assertThat(log.getState().isPassDue()).isTrue();
+
+        log.getLog().getCompaction().setState(CompactionState.NONE);
+        fixture.simulation.runForMs(1_000);
+
+        assertThat(log.getState()).isEqualTo(CompactionState.NONE);
+        log.commitRecords("b=1", "b=2");
+        log.compactLog();
+        assertThat(log.readRecords()).containsExactly("3:b=2");
     }
 
     @Test
