@@ -40,8 +40,9 @@ public final class CompactionChecker {
             @Nullable ByteBuffer key,
             @Nullable ByteBuffer value) {}
 
-    /** The whole log of one replica, all of it stable, with no pass due. */
-    record ReplicaContent(String name, long logStartOffset, CompactionState state, ByteBuffer batches) {}
+    /** The whole log of one replica, all of it stable, with no pass due. The committed log had {@code endOffset} when its read began. */
+    record ReplicaContent(
+            String name, long logStartOffset, long endOffset, CompactionState state, ByteBuffer batches) {}
 
     CompactionChecker(PartitionId partitionId) {
         this.partitionId = partitionId;
@@ -137,7 +138,7 @@ public final class CompactionChecker {
     }
 
     /**
-     * Returns false unless the replicas have the same point and horizon.
+     * Returns false unless the replicas have the same point and horizon, and no commit came between their reads.
      *
      * @param forced whether an election was forced, which can have lost the records that superseded others
      */
@@ -146,8 +147,10 @@ public final class CompactionChecker {
             return true;
         }
         if (replicas.stream()
-                        .map(replica ->
-                                List.of(replica.state().point(), replica.state().horizon()))
+                        .map(replica -> List.of(
+                                replica.endOffset(),
+                                replica.state().point(),
+                                replica.state().horizon()))
                         .distinct()
                         .count()
                 > 1) {

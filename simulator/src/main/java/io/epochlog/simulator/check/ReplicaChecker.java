@@ -169,6 +169,7 @@ public final class ReplicaChecker {
         contents.add(new CompactionChecker.ReplicaContent(
                 "broker=" + broker.getBrokerId(),
                 log.getLogStartOffset(),
+                endOffset,
                 compaction,
                 FileIo.concatenateBuffers(parts)));
         return !compaction.isPassDue() && compaction.equals(log.getCompaction().getState());
