@@ -29,4 +29,16 @@ A replica now reports that it is still copying. Its report decides no election a
 
 **Wrong guesses.** That it suffices to prefer proven members: until the forced epoch commits, the earlier members stay in the recorded ISR, so the copying replica was proven itself.
 And that the base epoch identifies the forced leader: a restart before the next checkpoint loses it, so the last leader now counts as whole regardless.
-A copying replica still leads if the forced leader loses its disk or is declared lost.
+
+## The forced leader loses its disk
+
+A copying replica still led if the forced leader lost its disk or was declared lost. That was found by reading, and the same script shows it with `--empty-disk`: both keys vanished, and nobody was told.
+
+No replica then has the forced leader's records, so no election can be right. The partition now waits while only a partly copied range could win and the last leader has reported no intact log.
+That broker's return or a second forced election ends the wait. In the script, `quarantine restore` then returned the latest value of both keys.
+
+**Rejected.** Waiting whenever a copying replica would win. A restart before the next checkpoint makes a complete copy look partial, so a plain power loss could have needed an operator.
+
+**Cost.** Such a restart together with the leader's lost disk needs a forced election that removes nothing.
+
+**Tests.** `partlyCopiedPrefixLeadsOnlyByForcedElectionAfterItsSourceLosesItsDisk`, `partlyCopiedPrefixAwaitsSourceThatIsDeclaredLost`, and `copiedPrefixLeadsAfterItsSourceLosesItsDisk` as the control.

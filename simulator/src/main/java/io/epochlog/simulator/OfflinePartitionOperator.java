@@ -8,6 +8,7 @@ import io.epochlog.simulator.check.ReplicaChecker;
 import io.epochlog.simulator.cluster.SimulatedBroker;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.common.CompactionState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +17,7 @@ import java.util.Set;
 /**
  * R16: after a recovery, two reports of a lost log also fit an ISR that lost acknowledged records, so the partition needs a forced
  * election. R8: so does one whose forced leader lost its disk before its emptied follower had rejoined the ISR, or failed before its epoch started.
- * This operator forces it only if an earlier one can have emptied the second log, or if the logs are ambiguous, and only if it exempts no record from the checks.
+ * This operator forces it only if an earlier one can have emptied the second log, if the logs are ambiguous, or if a compacted range is partly copied, and only if it exempts no record from the checks.
  */
 record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker) {
     /** Longer than the declarations take to commit. */
@@ -39,7 +40,8 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 : lostLogCount >= 2
                         && state.lastForcedEpoch() >= 0
                         && (state.hasRecoveredMember() || isForcedIsrLost(partitionId, state, brokers));
-        if (needsElection && isHighestLogComplete(partitionId, brokers)) {
+        if ((needsElection || isPrefixSourceLost(partitionId, state, brokers))
+                && isHighestLogComplete(partitionId, brokers)) {
             int senderId = brokers.getFirst().getBrokerId();
             ForcedElectionFault.declareReplacedProcessesStopped(cluster, senderId);
             cluster.getSimulation().scheduleMs(DECLARATION_DELAY_MS, () -> forceElection(partitionId, senderId));
@@ -57,6 +59,24 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                                         && broker.node().getController().isLogLost(partitionId))
                                 .count()
                         == state.isr().size();
+    }
+
+    /** R4: returns whether the last leader has lost its log while the most complete replica was copying its compacted range. */
+    private static boolean isPrefixSourceLost(
+            PartitionId partitionId, PartitionState state, List<SimulatedBroker> brokers) {
+        List<PartitionLog> logs = listLogs(partitionId, brokers);
+        if (logs.size() != state.replicas().size() || state.isr().isEmpty()) {
+            return false;
+        }
+        PartitionLog highestLog = logs.getLast();
+        CompactionState compaction = highestLog.getCompaction().getState();
+        return compaction.point() > highestLog.getLogStartOffset()
+                && compaction.baseEpoch() < state.lastForcedEpoch()
+                && highestLog.getEndPosition().epoch() >= state.lastForcedEpoch()
+                && brokers.stream()
+                        .anyMatch(broker ->
+                                broker.getBrokerId() == state.isr().getFirst().brokerId()
+                                        && broker.node().getController().isLogLost(partitionId));
     }
 
     private void forceElection(PartitionId partitionId, int senderId) {

@@ -120,6 +120,10 @@ public final class RecoveryElections {
                     .filter(report ->
                             !report.incomplete() || isEvidence(batch.getState(), partitionId, partition, report))
                     .toList();
+            if (isPrefixSourceLost(batch, partitionId, candidates)) {
+                logLostPrefixSource(partitionId, partition);
+                return;
+            }
             completeElection(
                     batch,
                     partitionId,
@@ -143,6 +147,15 @@ public final class RecoveryElections {
                     "Electing no leader for partition={}: one log has an epoch that the recovered metadata lacks, and two others are longer, so each may lack acknowledged records; run 'epochlog partition force-election', then 'epochlog quarantine restore'; reports={}",
                     partitionId,
                     validReports);
+        }
+    }
+
+    private void logLostPrefixSource(PartitionId partitionId, PartitionState partition) {
+        if (ambiguousPartitionIds.add(partitionId)) {
+            LOG.error(
+                    "Electing no leader for partition={}: after a forced election, its replicas have copied only a part of the compacted range of the first broker in isr={}, so a key can return to an older value; start that broker with its disk, or run 'epochlog partition force-election', then 'epochlog quarantine restore'",
+                    partitionId,
+                    partition.isr());
         }
     }
 
@@ -263,6 +276,14 @@ public final class RecoveryElections {
         return wholeReports.isEmpty() ? candidates : wholeReports;
     }
 
+    /** R4: returns whether only a partly copied compacted range could win, and the last leader has not reported an intact log. */
+    private static boolean isPrefixSourceLost(WriteBatch batch, PartitionId partitionId, List<Report> candidates) {
+        PartitionState partition = batch.getPartition(partitionId);
+        return excludePrefixCopies(batch, partitionId, candidates).stream().anyMatch(Report::copyingPrefix)
+                && candidates.stream()
+                        .noneMatch(report -> isFirstMember(partition, report.sender()) && !report.logLost());
+    }
+
     /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
     private BrokerIncarnation selectHighest(WriteBatch batch, PartitionState partition, List<Report> validReports) {
         LogPosition highest =
@@ -345,7 +366,7 @@ public final class RecoveryElections {
         requireAllReportsIfIsrIsUnknown(batch.getState(), partition, validReports);
         boolean requiresNoInSyncReplica =
                 request.brokerId() == ControllerRequest.ForceElection.HIGHEST_WITHOUT_IN_SYNC_REPLICA;
-        if (requiresNoInSyncReplica) {
+        if (requiresNoInSyncReplica && !isPrefixSourceLost(batch, partitionId, validReports)) {
             requireNoCredibleReplica(batch.getState(), partitionId, partition, liveReplicas);
         }
         BrokerIncarnation leader;

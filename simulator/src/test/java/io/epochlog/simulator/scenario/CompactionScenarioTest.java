@@ -337,19 +337,66 @@ final class CompactionScenarioTest {
 
     @Test
     void forcedLeaderThatRestartsDuringPrefixCopyLeadsAgain() {
-        forceLeaderWithRecordThatOthersHaveCompacted();
-        scenario.startBrokers(A, B);
-        int forcedEpoch = scenario.getState().epoch();
-        scenario.waitUntil(() -> scenario.getLog(A).getDurablePosition().epoch() == forcedEpoch);
-        assertThat(readRecords(A)).doesNotContain("a=1");
+        killForcedLeaderDuringPrefixCopy();
 
-        scenario.getNode(C).kill();
-        scenario.runForMs(1_500);
         scenario.recoverBrokers(C);
         scenario.runForMs(4_000);
 
         assertThat(List.of(A, B, C))
                 .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
+    }
+
+    @Test
+    void partlyCopiedPrefixLeadsOnlyByForcedElectionAfterItsSourceLosesItsDisk() {
+        killForcedLeaderDuringPrefixCopy();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.startBrokers(C);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).as("the leader's ID").isEqualTo(-1);
+
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
+                .isInstanceOf(ControllerReply.Success.class);
+
+        scenario.recoverBrokers(A, B, C);
+        assertThat(List.of(A, B, C)).extracting(this::readRecords).containsOnly(readRecords(A));
+    }
+
+    @Test
+    void partlyCopiedPrefixAwaitsSourceThatIsDeclaredLost() {
+        killForcedLeaderDuringPrefixCopy();
+        assertThat(scenario.callController(A, new ControllerRequest.DeclareLost(getIncarnation(C))))
+                .isInstanceOf(ControllerReply.Success.class);
+        scenario.runForMs(10_000);
+        assertThat(scenario.getLeaderId()).as("the leader's ID").isEqualTo(-1);
+
+        scenario.recoverBrokers(C);
+
+        assertThat(List.of(A, B, C))
+                .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
+    }
+
+    @Test
+    void copiedPrefixLeadsAfterItsSourceLosesItsDisk() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        scenario.recoverBrokers(A, B);
+        scenario.runForMs(4_000);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.getNode(C).getDisk().wipe();
+
+        scenario.recoverBrokers(A, B, C);
+
+        assertThat(List.of(A, B, C))
+                .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
+    }
+
+    private void killForcedLeaderDuringPrefixCopy() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        scenario.startBrokers(A, B);
+        int forcedEpoch = scenario.getState().epoch();
+        scenario.waitUntil(() -> scenario.getLog(A).getDurablePosition().epoch() == forcedEpoch);
+        assertThat(readRecords(A)).doesNotContain("a=1");
+        scenario.getNode(C).kill();
+        scenario.runForMs(1_500);
     }
 
     private void forceLeaderWithRecordThatOthersHaveCompacted() {
