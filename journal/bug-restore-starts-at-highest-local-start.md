@@ -1,6 +1,6 @@
 # A restore gives up records that only some replicas had not dropped (open)
 
-**Found by** seed 91100077.
+**Found by** seed 91100077. Seed 91300197 is the same bug, with followers that were still checking the objects after a forced election.
 
 **Symptom.** The replicas of a backup began at offsets 5, 9 and 5. The records were purged afterwards, and the restored partition began at 9.
 
@@ -15,4 +15,4 @@ It takes records that the local retention had given up before the backup, and th
 | Never adopt a start without the operator | Not built: each restore would need a purge in every tiered partition that has expired records since |
 | Followers report their local starts to the leader, which fetches the records or hands over | Would fix it. It needs a protocol change, and a balancer that does not undo the handover |
 
-**Test.** `RestoredLocalStartTest` is expected to fail. It changes the leader once after the restore.
+**Test.** `RestoredUploadsTest.restoreKeepsRecordsThatOnlyOneReplicaHasNotDropped` is expected to fail. It changes the leader once after the restore.

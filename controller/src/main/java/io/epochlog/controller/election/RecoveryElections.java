@@ -315,7 +315,7 @@ public final class RecoveryElections {
         electForcedLeader(batch, request);
         if (request.ignoresUploads()) {
             // With a leader, only that leader can be forced. The gap of an earlier forced election keeps its meaning.
-            boolean keepsRestoredLog = previous.leader() != null && previous.isRestorePending();
+            boolean keepsRestoredLog = RestoreGaps.hasRestoredLeader(batch.getImage(), previous);
             batch.putPartition(
                     request.partitionId(),
                     PartitionTransitions.ignoreUploads(batch.getPartition(request.partitionId()), keepsRestoredLog));

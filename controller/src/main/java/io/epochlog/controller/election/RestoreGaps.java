@@ -36,8 +36,7 @@ final class RestoreGaps {
         PartitionState partition = batch.getPartition(partitionId);
         int generationEpoch = Generations.getFirstEpoch(image.getGeneration());
         if (image.getFeatureVersion() < FeatureVersion.V5
-                || !partition.hasRecoveredMember()
-                || !partition.isElectionPending(generationEpoch)
+                || !isRecoveryPending(image, partition)
                 || partition.getGaps().findLastRestoreEpoch() >= generationEpoch
                 || continuousCount >= partition.replicas().size() - 1
                 // No consumer has a position in an offsets log.
@@ -55,5 +54,20 @@ final class RestoreGaps {
         batch.putPartition(
                 partitionId,
                 PartitionTransitions.addRestoreGap(partition, 1 + ageMs * OFFSETS_PER_MS, sharedEndOffset));
+    }
+
+    /**
+     * Returns whether a recovery has elected the leader of {@code partition}, which has not started an epoch yet. Before feature version 5, that
+     * election leaves no restore gap.
+     */
+    static boolean hasRestoredLeader(MetadataImage image, PartitionState partition) {
+        return partition.leader() != null
+                && (partition.isRestorePending()
+                        || (isRecoveryPending(image, partition) && !partition.isForcedElectionPending()));
+    }
+
+    private static boolean isRecoveryPending(MetadataImage image, PartitionState partition) {
+        return partition.hasRecoveredMember()
+                && partition.isElectionPending(Generations.getFirstEpoch(image.getGeneration()));
     }
 }

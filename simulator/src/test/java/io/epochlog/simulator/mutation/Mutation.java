@@ -381,7 +381,7 @@ enum Mutation {
                     (code, _) -> code.pop().iconst_0())),
     S19_RESTORE_REUSES_OFFSETS(
             "used offset",
-            Patch.overrideResult("controller.election.RestoreGaps#addGapIfRequired -> hasRecoveredMember", false)),
+            Patch.overrideResult("controller.election.RestoreGaps#addGapIfRequired -> isRecoveryPending", false)),
     S19_BUCKET_REPLACES_LOG(
             "P1", Patch.overrideResult("tiering.LeaderPreparation#resolveConflict -> isForcedElectionPending", true)),
     S17_REMOTE_ABORTS_ARE_OMITTED(Patch.replaceCall(

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -412,10 +413,10 @@ final class RestoredHistoryTest {
     }
 
     /** In protocol version 1, the producer's identity does not distinguish its second transaction from the first. */
-    @ParameterizedTest(name = "protocolVersion={0}")
-    @ValueSource(ints = {1, 2})
-    void transactionThatIsOpenInBackupIsAbortedAfterUploadsAreIgnored(int protocolVersion) {
-        startCluster(UPLOADS, false);
+    @ParameterizedTest(name = "protocolVersion={0}, beforeFinalization={1}")
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void transactionThatIsOpenInBackupIsAbortedAfterUploadsAreIgnored(int protocolVersion, boolean beforeFinalization) {
+        startCluster(UPLOADS, beforeFinalization);
         RestoreClient.Producer transfer = client.initProducer("transfer", protocolVersion);
         expectedValues.putAll(transfer.produceRecord());
         transfer.endTransaction(true);
@@ -426,6 +427,7 @@ final class RestoredHistoryTest {
 
         restorable.restoreBackup(backup);
         awaitProblem("the log ends inside a transaction");
+        restorable.executeRequest(ControllerRequest.FinalizeUpgrade::new);
         restorable.forceElection(true);
         restorable.awaitHealth();
         produceRecords(1);

@@ -12,13 +12,35 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** S19: the replicas of a backup have different local starts, and the abandoned history has deleted the objects between those. */
-final class RestoredLocalStartTest {
+/** S19: what a restored leader does not learn about the bucket and its followers. */
+final class RestoredUploadsTest {
     private final RestorableCluster restorable =
             new RestorableCluster(1, NodeSettings.FIXED_LEADERS, 1, TieredScenario.UPLOADS);
     private final SimulatedCluster cluster = restorable.getCluster();
     private final RestoreClient client = new RestoreClient(restorable);
 
+    /** Lag and {@code --shift-by} count records by the gaps in the metadata. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void recordCountExcludesGapOfAdoptedUploads() {
+        assertThat(Scenario.runSetUp(() -> {
+                    client.produceRecords(10);
+                    Backup backup = restorable.createBackup();
+                    restorable.restoreBackup(backup);
+                    restorable.awaitHealth();
+                    restorable.claimBucket();
+                    client.produceRecords(10);
+                    restorable.awaitUploads();
+                    restorable.restoreBackup(backup);
+                    restorable.awaitHealth();
+                    long endOffset = client.produceRecords(5).lastKey() + 1;
+                    assertThat(client.readRecords(0, false)).hasSize(25);
+                    return restorable.getState().getGaps().countRecords(0, endOffset);
+                }))
+                .isEqualTo(25);
+    }
+
+    /** The abandoned history has deleted the objects between the replicas' local starts. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void restoreKeepsRecordsThatOnlyOneReplicaHasNotDropped() {
