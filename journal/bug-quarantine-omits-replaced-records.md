@@ -15,3 +15,7 @@ A lost object stops consumers until its records are deleted, which makes them re
 
 **Regression.** An independent tester, a model, got 40 records twice after an ordinary forced election (`quarantine-restore-repeats-consumed-records`): a late replica had quarantined its whole log, and those records were read and deleted.
 Only records from before a restore gap are now appended. In a partition that was restored earlier, that mistake remains possible for those.
+
+**That guess was wrong in both directions.** The next tester got no record back after the restore of a 0.4.0 backup, which has no restore gap (`quarantine-restore-omits-replaced-records`), and 40 twice after a recovery that restored nothing (`quarantine-restore-repeats-records-after-recovery`).
+The leader knows when it resolves a conflict in favor of the uploads, so it now names that file `-replaced`, and only such files count. The command no longer infers it from gaps.
+A batch that the earliest offset splits is now restored up to that offset (`quarantine-restore-omits-split-batch`). `ReplacedRecordsTest` has all three.

@@ -15,3 +15,6 @@ Making every batch without a marker `UNCERTAIN` was rejected, since `--include-u
 
 **Regression.** An independent tester, a model, had `--include-uncertain` append such an aborted transaction after a committed one (`quarantine-restore-appends-aborted-transaction`). A marker now counts as the
 replacement only if it has the removed marker's outcome. Two consecutive aborts of protocol 1 remain `UNCERTAIN`.
+
+**Open.** If both transactions aborted and the first was removed whole, the second one's marker equals a repeated one, so its records are `UNCERTAIN` (`quarantine-restore-appends-second-aborted-transaction`; `LaterMarkersTest.abortAfterRemovedAbortedTransactionIsFinal`).
+The two cases differ only in whether the log has an open transaction at the divergence. Neither way to find that was built: a scan reads the whole log and its bucket, and a `read_committed` Fetch omits the transaction after a compaction, which would turn a committed one into `ABORTED`.

@@ -154,7 +154,7 @@ final class LeaderPreparation {
     /** A conflict lasts until an operator acts, and finding it can take many reads, so it is examined again seldom. */
     private CompletableFuture<Preparation> resolveConflict(RemotePointer pointer, IndexRoot root, String conflict) {
         return state.isForcedElectionPending()
-                ? installState(pointer, root, true)
+                ? downloadState(pointer, root).thenApply(Preparation.ReplaceLog::new)
                 : completedFuture(new Preparation.Conflict(
                         "its log ends at offset=" + log.getLogEndOffset() + " and its uploads at offset="
                                 + pointer.endOffset() + ", but " + conflict,
@@ -162,12 +162,16 @@ final class LeaderPreparation {
     }
 
     private CompletableFuture<Preparation> installState(RemotePointer pointer, IndexRoot root, boolean quarantine) {
+        return downloadState(pointer, root).thenApply(snapshot -> new Preparation.InstallState(snapshot, quarantine));
+    }
+
+    private CompletableFuture<LogSnapshot> downloadState(RemotePointer pointer, IndexRoot root) {
         return (pointer.equals(known) ? Futures.createCompleted() : commits.adoptPointer(state.epoch(), known, pointer))
                 .thenCompose(_ -> commits.ensureDurable(pointer))
                 .thenCompose(_ -> StateTransfer.downloadState(context, log, root, canceled))
                 .thenApply(snapshot -> {
                     context.metrics.stateDownloads.increment();
-                    return new Preparation.InstallState(snapshot, quarantine);
+                    return snapshot;
                 });
     }
 

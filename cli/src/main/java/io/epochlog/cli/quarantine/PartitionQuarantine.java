@@ -6,6 +6,7 @@ import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.storage.epoch.EpochEntry;
 import io.epochlog.storage.epoch.EpochHistory;
+import io.epochlog.storage.quarantine.QuarantineWriter;
 import io.epochlog.storage.record.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class PartitionQuarantine {
     private final ReplicaState leaderLog;
     private final OffsetGaps gaps;
-    private final boolean hasUploads;
     private final EpochHistory history = new EpochHistory();
     private final NavigableMap<LogPosition, RemovedBatch> batches = new TreeMap<>();
     private final NavigableMap<LogPosition, RemovedBatch> replacedBatches = new TreeMap<>();
@@ -39,8 +39,7 @@ final class PartitionQuarantine {
     /** Offsets of {@code file} outside every gap whose epochs the leader has pruned. They were either deleted or removed by an election. */
     record PrunedRange(String file, long startOffset, long endOffset) {}
 
-    PartitionQuarantine(ReplicaState leaderLog, OffsetGaps gaps, boolean hasUploads, List<QuarantineFile> files) {
-        this.hasUploads = hasUploads;
+    PartitionQuarantine(ReplicaState leaderLog, OffsetGaps gaps, List<QuarantineFile> files) {
         this.leaderLog = leaderLog;
         this.gaps = gaps;
         leaderLog.history().forEach(history::addEntry);
@@ -55,16 +54,19 @@ final class PartitionQuarantine {
         return gaps;
     }
 
-    /** Returns the batches in the order in which leaders appended them. It includes the replaced ones below the log start that a
-     * restore has brought back. Any other was a record of the partition until it was deleted. */
+    /** Returns the batches in the order in which leaders appended them. It includes the replaced ones that begin below the log start. */
     List<RemovedBatch> listBatches() {
         return Stream.concat(
                         batches.values().stream(),
                         replacedBatches.values().stream()
-                                .filter(batch -> batch.getEndOffset() <= leaderLog.logStartOffset()
-                                        && batch.position().epoch() < gaps.findLastRestoreEpoch()))
+                                .filter(batch -> batch.position().offset() < leaderLog.logStartOffset()))
                 .sorted(Comparator.comparing(RemovedBatch::position))
                 .toList();
+    }
+
+    /** Returns whether the log has the record at {@code offset} of a replaced batch that its start splits. */
+    boolean isRetained(RemovedBatch batch, long offset) {
+        return replacedBatches.containsKey(batch.position()) && offset >= leaderLog.logStartOffset();
     }
 
     /** For a batch without a marker, returns its producer's first removed marker. */
@@ -153,7 +155,7 @@ final class PartitionQuarantine {
             if (isInLog(batch.position())) {
                 if (history.isEpochPruned(batch.position().epoch())) {
                     addPrunedBatch(file.getLocation(), batch);
-                } else {
+                } else if (file.getName().contains(QuarantineWriter.REPLACED_LABEL_SUFFIX + ".")) {
                     hasReplacedBatch |= tryAddReplacedBatch(batch, transactions);
                 }
                 continue;
@@ -202,8 +204,7 @@ final class PartitionQuarantine {
     /** Returns whether a forced election after {@code batch} can have preferred the uploads to it. */
     private boolean tryAddReplacedBatch(RemovedBatch batch, FileTransactions transactions) {
         Optional<OffsetGap> replacingGap = gaps.listWithoutRestores().stream()
-                .filter(gap -> hasUploads
-                        && gap.epoch() > batch.position().epoch()
+                .filter(gap -> gap.epoch() > batch.position().epoch()
                         && gap.deletedOffset() <= batch.position().offset())
                 .findFirst();
         replacingGap.ifPresent(gap -> addBatch(replacedBatches, batch, gap.startOffset(), transactions));

@@ -140,10 +140,7 @@ public final class QuarantineCatalog {
                     Map<Integer, ReplicaState> replicas =
                             cluster.fetchReplicas(topic, List.of(index)).getOrDefault(index, Map.of());
                     PartitionQuarantine quarantine = new PartitionQuarantine(
-                            selectLeaderLog(topic, state, replicas),
-                            gaps.apply(index),
-                            topic.config().isRemoteStorageEnabled(),
-                            listFiles(topic, index));
+                            selectLeaderLog(topic, state, replicas), gaps.apply(index), listFiles(topic, index));
                     replicas.forEach((brokerId, replica) ->
                             quarantine.checkTruncation(brokerId, replica, state.lastForcedEpoch()));
                     state.replicas().stream()

@@ -320,6 +320,9 @@ final class RestorePlan {
     private void classifyRecords(RemovedBatch batch, boolean includesUncertain) {
         boolean isBatchUncertain = isUncertain(batch) || isRestoredInPart(batch);
         for (int index = 0; index < batch.recordCount(); index++) {
+            if (quarantine.isRetained(batch, batch.identities().get(index).offset())) {
+                break;
+            }
             RecordCopies copies = getCopies(batch, index);
             boolean mayBeRestored = batch.producerId() >= 0
                     && unattributedContentHashes.contains(

@@ -87,10 +87,14 @@ final class RestorePlanTest {
         }
     };
 
-    record InMemoryFile(List<ByteBuffer> batches) implements QuarantineFile {
+    record InMemoryFile(String name, List<ByteBuffer> batches) implements QuarantineFile {
+        InMemoryFile(List<ByteBuffer> batches) {
+            this("file", batches);
+        }
+
         @Override
         public String getName() {
-            return "file";
+            return name;
         }
 
         @Override
@@ -295,7 +299,7 @@ final class RestorePlanTest {
     void neverRestoresRecordsThatWereDeletedBeforeAnElectionWithoutAGap() throws IOException {
         QuarantineFile file = createFile(createBatch(1, 3, 0, 3, "deleted", "removed"));
         PartitionQuarantine quarantine =
-                new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, false, List.of(file));
+                new PartitionQuarantine(readQuarantine().getLeaderLog(), OffsetGaps.NONE, List.of(file));
         new RestorePlan(quarantine, target, compacted, true).appendMissingRecords();
         assertThat(listValues()).doesNotContain("deleted");
     }
@@ -655,7 +659,6 @@ final class RestorePlanTest {
                         0),
                 new OffsetGaps(Stream.concat(Stream.of(new OffsetGap(5, 3, GAP_END, deletedOffset)), laterGaps.stream())
                         .toList()),
-                false,
                 List.of(files));
     }
 

@@ -48,6 +48,9 @@ public interface RemoteStorage {
         /** {@code quarantine} is false only if the bucket has intact copies of all the log's retained records. */
         record InstallState(LogSnapshot snapshot, boolean quarantine) implements Preparation {}
 
+        /** A forced election has resolved a {@link Conflict} in favor of the uploads. */
+        record ReplaceLog(LogSnapshot snapshot) implements Preparation {}
+
         /** Both the log and the bucket hold something that the other would remove, so an operator must choose. */
         record Conflict(String cause, long retryDelayMs) implements Preparation {}
     }

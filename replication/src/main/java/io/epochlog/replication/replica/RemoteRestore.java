@@ -100,18 +100,20 @@ public final class RemoteRestore implements Role {
             case Preparation.Conflict conflict -> context.getLoop().scheduleMs(conflict.retryDelayMs(), this::start);
             case Preparation.KeepLog _ -> completeWhenDurable();
             case Preparation.InstallState(LogSnapshot snapshot, boolean quarantine) ->
-                installState(snapshot, quarantine);
+                log.installSnapshot(snapshot, quarantine, beginInstallation(snapshot));
+            case Preparation.ReplaceLog(LogSnapshot snapshot) ->
+                log.replaceWithUploads(snapshot, beginInstallation(snapshot));
         }
     }
 
     /** Deletion evidence: the objects of a durable pointer have just been compared with the log. Any other log goes to quarantine. */
-    private void installState(LogSnapshot snapshot, boolean quarantine) {
+    private Runnable beginInstallation(LogSnapshot snapshot) {
         LOG.warn(
                 "Continuing partition={} at offset={} from the bucket, because its log ends at {}",
                 log.getPartitionId(),
                 snapshot.offset(),
                 log.getEndPosition());
-        log.installSnapshot(snapshot, quarantine, replica.beginRewrite(this::completeWhenDurable));
+        return replica.beginRewrite(this::completeWhenDurable);
     }
 
     private void completeWhenDurable() {

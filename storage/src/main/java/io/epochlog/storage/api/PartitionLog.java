@@ -216,4 +216,7 @@ public interface PartitionLog {
      * The parameters {@code quarantine} and {@code onApplied} are as in {@link #truncate}.
      */
     void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied);
+
+    /** S19: like {@link #installSnapshot} with a quarantine, whose file names show that uploads have replaced these records. */
+    void replaceWithUploads(LogSnapshot snapshot, Runnable onApplied);
 }

@@ -77,8 +77,8 @@ final class LogRewriter {
                 log.getLogStartOffset(),
                 log.getLogEndOffset(),
                 log.getHistory().getEntries());
-        Runnable truncation =
-                () -> removeSuffix(position.offset(), quarantine, () -> applyTruncation(position), () -> {}, onApplied);
+        Runnable truncation = () ->
+                removeSuffix(position.offset(), quarantine, "", () -> applyTruncation(position), () -> {}, onApplied);
         CachedBatches batches = log.getCachedBatches();
         if (batches.getBaseOffset(batches.findIndex(position.offset())) >= position.offset()
                 || position.offset() >= log.getCompaction().point()) {
@@ -94,7 +94,7 @@ final class LogRewriter {
 
     void quarantineSuffix(long offset, Runnable onSaved) {
         beginRewrite();
-        removeSuffix(offset, true, () -> {}, () -> {}, onSaved);
+        removeSuffix(offset, true, "", () -> {}, () -> {}, onSaved);
     }
 
     void createSnapshotBelowStart(long offset, BooleanSupplier canceled, Consumer<@Nullable LogSnapshot> callback) {
@@ -127,7 +127,7 @@ final class LogRewriter {
                         });
     }
 
-    void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied) {
+    void installSnapshot(LogSnapshot snapshot, boolean quarantine, String labelSuffix, Runnable onApplied) {
         beginRewrite();
         ByteBuffer source = snapshot.producerState();
         Invariants.checkState(
@@ -152,6 +152,7 @@ final class LogRewriter {
         removeSuffix(
                 log.getLogStartOffset(),
                 quarantine,
+                labelSuffix,
                 () -> applySnapshot(copy),
                 () -> shared.producerFiles().deleteFileIfUnused(partitionId, copy.producerFile()),
                 onApplied);
@@ -170,7 +171,7 @@ final class LogRewriter {
         if (batch == null) {
             context.loop().execute(onApplied);
         } else {
-            removeSuffix(batch.offset(), true, null, () -> false, () -> applyTruncation(batch), onApplied);
+            removeSuffix(batch.offset(), true, "", null, () -> false, () -> applyTruncation(batch), onApplied);
         }
     }
 
@@ -189,27 +190,37 @@ final class LogRewriter {
                             ? () -> applySnapshot(LogSnapshot.EMPTY)
                             : () -> applyTruncation(
                                     new LogPosition(log.getHistory().findEpochAt(offset - 1), offset));
-                    createQuarantineWriter(null, () -> false, change, onApplied).saveDamagedSuffix(offset);
+                    createQuarantineWriter("", null, () -> false, change, onApplied)
+                            .saveDamagedSuffix(offset);
                 });
     }
 
     /** {@code cleanup} also runs if the rewrite is abandoned. */
-    private void removeSuffix(long offset, boolean quarantine, Runnable change, Runnable cleanup, Runnable onApplied) {
-        removeSuffix(offset, quarantine, shared.quarantineSpace(), () -> tryAbandon(cleanup), change, () -> {
-            cleanup.run();
-            onApplied.run();
-        });
+    private void removeSuffix(
+            long offset,
+            boolean quarantine,
+            String labelSuffix,
+            Runnable change,
+            Runnable cleanup,
+            Runnable onApplied) {
+        removeSuffix(
+                offset, quarantine, labelSuffix, shared.quarantineSpace(), () -> tryAbandon(cleanup), change, () -> {
+                    cleanup.run();
+                    onApplied.run();
+                });
     }
 
     private void removeSuffix(
             long offset,
             boolean quarantine,
+            String labelSuffix,
             @Nullable QuarantineSpace space,
             BooleanSupplier tryAbandon,
             Runnable change,
             Runnable onApplied) {
         if (quarantine && offset < log.getLogEndOffset()) {
-            createQuarantineWriter(space, tryAbandon, change, onApplied).saveSuffix(offset);
+            createQuarantineWriter(labelSuffix, space, tryAbandon, change, onApplied)
+                    .saveSuffix(offset);
         } else {
             change.run();
             context.loop().execute(onApplied);
@@ -217,13 +228,18 @@ final class LogRewriter {
     }
 
     private QuarantineWriter createQuarantineWriter(
-            @Nullable QuarantineSpace space, BooleanSupplier tryAbandon, Runnable change, Runnable onApplied) {
-        return new QuarantineWriter(context, log, journal.getCache(), journal.getWal(), space, tryAbandon, () -> {
-            if (!log.isDeleted()) {
-                change.run();
-            }
-            onApplied.run();
-        });
+            String labelSuffix,
+            @Nullable QuarantineSpace space,
+            BooleanSupplier tryAbandon,
+            Runnable change,
+            Runnable onApplied) {
+        return new QuarantineWriter(
+                context, log, journal.getCache(), journal.getWal(), labelSuffix, space, tryAbandon, () -> {
+                    if (!log.isDeleted()) {
+                        change.run();
+                    }
+                    onApplied.run();
+                });
     }
 
     private void applyTruncation(LogPosition position) {

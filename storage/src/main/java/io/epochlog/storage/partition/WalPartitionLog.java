@@ -26,6 +26,7 @@ import io.epochlog.storage.producer.GapEvidence;
 import io.epochlog.storage.producer.ProducerEntry;
 import io.epochlog.storage.producer.RetryBehavior;
 import io.epochlog.storage.producer.SequenceCheck;
+import io.epochlog.storage.quarantine.QuarantineWriter;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.storage.repair.SnapshotDownload;
 import io.epochlog.storage.snapshot.LogSnapshot;
@@ -363,7 +364,12 @@ public final class WalPartitionLog implements PartitionLog {
 
     @Override
     public void installSnapshot(LogSnapshot snapshot, boolean quarantine, Runnable onApplied) {
-        rewriter.installSnapshot(snapshot, quarantine, onApplied);
+        rewriter.installSnapshot(snapshot, quarantine, "", onApplied);
+    }
+
+    @Override
+    public void replaceWithUploads(LogSnapshot snapshot, Runnable onApplied) {
+        rewriter.installSnapshot(snapshot, true, QuarantineWriter.REPLACED_LABEL_SUFFIX, onApplied);
     }
 
     /** See {@link LogRewriter#discardDamagedSuffix}. */

@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class QuarantineWriter {
     public static final String BATCH_FILE_SUFFIX = ".batches";
+
+    /** Ends the label of the files of a log that a forced election has replaced by uploads. */
+    public static final String REPLACED_LABEL_SUFFIX = "-replaced";
+
     public static final int MAGIC = 0x454C5152;
     public static final int HEADER_BYTES = 8;
 
@@ -66,6 +70,7 @@ public final class QuarantineWriter {
             LogState log,
             TailCache cache,
             WalWriter wal,
+            String labelSuffix,
             @Nullable QuarantineSpace space,
             BooleanSupplier tryAbandon,
             Runnable onSaved) {
@@ -75,7 +80,7 @@ public final class QuarantineWriter {
         this.cache = cache;
         this.space = space;
         this.onSaved = onSaved;
-        label = context.loop().getWallClockMs() + "-" + wal.getEndAddress();
+        label = context.loop().getWallClockMs() + "-" + wal.getEndAddress() + labelSuffix;
         path = DataDirectory.getQuarantinePath(log.getPartitionId() + BATCH_FILE_SUFFIX, label);
     }
 
