@@ -55,7 +55,8 @@ final class BrokerShard {
         this.runtime = runtime;
         this.controller = controller;
         this.store = store;
-        hiddenData = new HiddenDataReporter(runtime.loop(), controller, store);
+        hiddenData = new HiddenDataReporter(
+                runtime.loop(), controller, store, settings.profile().shardCount());
         // The first listener, so that the store accepts an operation of a new version before any other listener starts
         // one.
         controller.addMetadataListener(

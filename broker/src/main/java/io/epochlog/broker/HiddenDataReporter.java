@@ -21,10 +21,12 @@ final class HiddenDataReporter {
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final LogStore store;
+    private final int shardCount;
     private HiddenDataReport report = HiddenDataReport.NONE;
     private long nextScanMs;
 
-    HiddenDataReporter(EventLoop loop, ControllerChannel controller, LogStore store) {
+    HiddenDataReporter(EventLoop loop, ControllerChannel controller, LogStore store, int shardCount) {
+        this.shardCount = shardCount;
         this.loop = loop;
         this.controller = controller;
         this.store = store;
@@ -38,28 +40,35 @@ final class HiddenDataReporter {
             nextScanMs = loop.getMonotonicMs() + SCAN_INTERVAL_MS;
             report = new HiddenDataReport(
                     store.listPartitions().stream()
-                            .filter(this::holdsHiddenRecords)
+                            .filter(partitionId -> isTiered(partitionId) && holdsHiddenRecords(partitionId))
                             .toList(),
                     findSufficientDeletionIndex());
         }
         return report;
     }
 
-    /** Never passes a deletion that the image lacks, since the size of that topic is not counted. */
+    /**
+     * Errs towards a low index, which only slows the purge: all shards may share this disk, and hidden records may be their whole log
+     * and the oldest deletion. Never passes a deletion that the image lacks, since the size of that topic is not counted.
+     */
     private long findSufficientDeletionIndex() {
         MetadataImage image = controller.getImage();
         SortedMap<Long, Long> bytesByDeletionIndex = new TreeMap<>();
         for (PartitionId partitionId : store.listPartitions()) {
             Topic topic = image.findTopic(partitionId.topicId());
             // The log of a purged topic frees its space without a further purge.
-            if (topic == null ? image.isTopicDeleted(partitionId.topicId()) : topic.isHidden()) {
+            if (topic == null
+                    ? image.isTopicDeleted(partitionId.topicId())
+                    : topic.isHidden() || holdsHiddenRecords(partitionId)) {
                 bytesByDeletionIndex.merge(
-                        topic == null ? 0 : topic.getUndeleteState().deletionIndex(),
+                        topic == null || !topic.isHidden()
+                                ? 0
+                                : topic.getUndeleteState().deletionIndex(),
                         Objects.requireNonNull(store.findLog(partitionId)).getSizeBytes(),
                         Long::sum);
             }
         }
-        long shortageBytes = store.getSpaceShortageBytes();
+        long shortageBytes = store.getSpaceShortageBytes(shardCount);
         for (Map.Entry<Long, Long> entry : bytesByDeletionIndex.entrySet()) {
             shortageBytes -= entry.getValue();
             if (shortageBytes <= 0) {
@@ -69,11 +78,15 @@ final class HiddenDataReporter {
         return image.getIndex() + 1;
     }
 
+    private boolean isTiered(PartitionId partitionId) {
+        Topic topic = controller.getImage().findTopic(partitionId.topicId());
+        return topic != null && topic.config().isRemoteStorageEnabled();
+    }
+
     private boolean holdsHiddenRecords(PartitionId partitionId) {
         MetadataImage image = controller.getImage();
         Topic topic = image.findTopic(partitionId.topicId());
-        PartitionState state =
-                topic == null || !topic.config().isRemoteStorageEnabled() ? null : image.findPartition(partitionId);
+        PartitionState state = image.findPartition(partitionId);
         if (topic == null || state == null) {
             return false;
         }

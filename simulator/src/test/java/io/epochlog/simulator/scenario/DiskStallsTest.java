@@ -15,6 +15,7 @@ import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.Assignment;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.cluster.NodeSettings;
 import io.epochlog.simulator.cluster.SimulatedCluster;
 import io.epochlog.storage.common.StorageSettings;
 import io.epochlog.testkit.SimulatedDisk;
@@ -187,10 +188,7 @@ final class DiskStallsTest {
         ClusterScenario scenario = new ClusterScenario();
         Topic largeTopic = createLargeTopic(scenario);
         deleteTopic(scenario, largeTopic);
-        for (int index = 0; index < 20; index++) {
-            deleteTopic(scenario, scenario.cluster.createTopic("empty-" + index, 1, Map.of()));
-        }
-        scenario.runForMs(3_000);
+        deleteEmptyTopics(scenario);
         fillDisk(scenario);
         scenario.getNode(A).stallLoops("storage-maintenance", 8_000);
 
@@ -198,6 +196,48 @@ final class DiskStallsTest {
 
         assertThat(scenario.getImage().findTopic(largeTopic.id())).isNull();
         assertThat(scenario.getImage().listHiddenTopics()).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    void hiddenRecordsThatEndShortageSpareYoungerDeletedTopics() {
+        ClusterScenario scenario = new ClusterScenario(
+                3, List.of(List.of(A, B, C)), NodeSettings.FIXED_LEADERS, Map.of("undelete.retention.ms", "240000"));
+        produceBytes(
+                scenario,
+                scenario.getImage().findTopic(Scenario.TOPIC_ID),
+                4 * StorageSettings.TINY.diskReserveBytes());
+        // Deletions that are a quarter of the retention apart are purged in separate rounds.
+        for (long offset : List.of(1L, scenario.getHighWatermark(A))) {
+            scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, offset);
+            assertThat(scenario.connectClient(A).deleteRecords(offset)).isEqualTo("logStartOffset=" + offset);
+            scenario.runForMs(60_000);
+        }
+        deleteEmptyTopics(scenario);
+        SimulatedDisk disk = scenario.getNode(A).getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + StorageSettings.TINY.diskReserveBytes() * 3 / 2);
+        scenario.cluster.createTopic("written", 1, Map.of());
+
+        scenario.simulation.runUntil(() -> scenario.getState().hiddenRanges().isEmpty(), 30_000);
+
+        assertThat(scenario.getImage().listHiddenTopics()).hasSizeGreaterThan(10);
+    }
+
+    /** The first topic has two thirds of the shortage, which suffices if another shard on the same disk has as much. */
+    @Test
+    void shardCountsOnlyItsPartOfShortage() {
+        ClusterScenario scenario =
+                new ClusterScenario(1, 2, 3, List.of(List.of(A, B, C)), NodeSettings.FIXED_LEADERS, Map.of());
+        long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+        Topic firstTopic = createTopicWithRecords(scenario, reserveBytes);
+        deleteTopic(scenario, firstTopic);
+        deleteEmptyTopics(scenario);
+        scenario.getNode(A).listDisks().forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2));
+        scenario.cluster.createTopic("written", 32, Map.of());
+
+        scenario.simulation.runUntil(() -> scenario.getImage().findTopic(firstTopic.id()) == null, 60_000);
+
+        assertThat(scenario.getImage().findTopic(firstTopic.id())).isNull();
+        assertThat(scenario.getImage().listHiddenTopics()).hasSize(20);
     }
 
     /** The request timeout of the files in {@code config/clients} is 1,200 ms. */
@@ -226,20 +266,34 @@ final class DiskStallsTest {
         assertThat(maxLatencyMs).isLessThan(1_200);
     }
 
+    private static void deleteEmptyTopics(ClusterScenario scenario) {
+        for (int index = 0; index < 20; index++) {
+            deleteTopic(scenario, scenario.cluster.createTopic("empty-" + index, 1, Map.of()));
+        }
+        scenario.runForMs(3_000);
+    }
+
     private static Topic createLargeTopic(ClusterScenario scenario) {
-        long reserveBytes = StorageSettings.TINY.diskReserveBytes();
+        return createTopicWithRecords(scenario, 4 * StorageSettings.TINY.diskReserveBytes());
+    }
+
+    private static Topic createTopicWithRecords(ClusterScenario scenario, long sizeBytes) {
         Topic largeTopic = scenario.cluster.createTopic("large", 1, Map.of());
-        KafkaTestClient client = scenario.connectClient(
-                largeTopic.partitions().getFirst().leader().brokerId());
-        for (int sequence = 0; sequence < 4 * reserveBytes / 8_000; sequence++) {
+        produceBytes(scenario, largeTopic, sizeBytes);
+        return largeTopic;
+    }
+
+    private static void produceBytes(ClusterScenario scenario, Topic topic, long sizeBytes) {
+        KafkaTestClient client =
+                scenario.connectClient(topic.partitions().getFirst().leader().brokerId());
+        for (int sequence = 0; sequence < sizeBytes / 8_000; sequence++) {
             byte[] value = ByteBuffer.allocate(8_000)
                     .putLong((Requests.PRODUCER_ID << 32) + sequence)
                     .array();
             MemoryRecords batch = MemoryRecords.withIdempotentRecords(
                     Compression.NONE, Requests.PRODUCER_ID, (short) 0, sequence, new SimpleRecord(0, value));
-            assertThat(client.produceBatch(largeTopic, 0, batch).errorCode()).isZero();
+            assertThat(client.produceBatch(topic, 0, batch).errorCode()).isZero();
         }
-        return largeTopic;
     }
 
     private static void fillDisk(ClusterScenario scenario) {
