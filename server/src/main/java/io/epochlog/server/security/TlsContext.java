@@ -12,7 +12,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -71,9 +70,10 @@ public final class TlsContext {
             return Long.MAX_VALUE;
         }
         return Stream.concat(
-                        chain.stream(),
-                        findAuthority(chain, channel.attr(AUTHORITIES).get()).stream())
-                .mapToLong(certificate -> certificate.getNotAfter().toInstant().toEpochMilli())
+                        chain.stream()
+                                .map(certificate -> certificate.getNotAfter().toInstant()),
+                        new AuthorityPaths(chain, channel.attr(AUTHORITIES).get()).findExpiry().stream())
+                .mapToLong(Instant::toEpochMilli)
                 .filter(expiryMs -> expiryMs >= nowMs)
                 .min()
                 .orElse(nowMs);
@@ -81,19 +81,10 @@ public final class TlsContext {
 
     /** The JDK's validation ignores the dates of a trusted certificate. */
     static boolean hasExpiredAuthority(List<X509Certificate> chain, List<X509Certificate> authorities, Instant now) {
-        return findAuthority(chain, authorities)
-                .filter(authority -> authority.getNotAfter().toInstant().isBefore(now))
+        return new AuthorityPaths(chain, authorities)
+                .findExpiry()
+                .filter(now::isAfter)
                 .isPresent();
-    }
-
-    /** Returns the trusted issuer that expires last, since an authority can be renewed, and can be an intermediate one. */
-    private static Optional<X509Certificate> findAuthority(
-            List<X509Certificate> chain, List<X509Certificate> authorities) {
-        return authorities.stream()
-                .filter(authority -> chain.stream()
-                        .map(X509Certificate::getIssuerX500Principal)
-                        .anyMatch(authority.getSubjectX500Principal()::equals))
-                .max(Comparator.comparing(authority -> authority.getNotAfter().toInstant()));
     }
 
     /** Returns what to log if {@code cause} is an error in the TLS stream, and null otherwise. */

@@ -196,10 +196,41 @@ class TlsFilesTest {
         assertThat(TlsContext.hasExpiredAuthority(chain, authorities, expiry)).isFalse();
         assertThat(TlsContext.hasExpiredAuthority(chain, authorities, expiry.plusSeconds(1)))
                 .isTrue();
-        createCertificate("client-ca", P_256, "-days 100");
+        runCommand("openssl req -x509 -key client-ca.key -subj /CN=client-ca -out client-ca.pem -days 100");
         authorities.addAll(createFiles().readChain(CLIENT_CA_FILE));
         assertThat(TlsContext.hasExpiredAuthority(chain, authorities, expiry.plusSeconds(1)))
                 .isFalse();
+    }
+
+    @Test
+    void replacementWithAnotherKeyDoesNotRenewAuthority() throws Exception {
+        createAllFiles(P_256);
+        List<X509Certificate> authorities = new ArrayList<>(createFiles().readChain(CLIENT_CA_FILE));
+        createCertificate("client-ca", P_256, "-days 100");
+        authorities.addAll(createFiles().readChain(CLIENT_CA_FILE));
+
+        assertThat(new AuthorityPaths(readClientChain(), authorities).findExpiry())
+                .contains(authorities.getFirst().getNotAfter().toInstant());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 100", "100, 10"})
+    void pathEndsWithFirstExpiryOfTrustedRootAndIntermediate(int rootDayCount, int intermediateDayCount)
+            throws Exception {
+        createAllFiles(P_256);
+        createCertificate("client-ca", P_256, "-days " + rootDayCount);
+        List<X509Certificate> authorities = new ArrayList<>(createFiles().readChain(CLIENT_CA_FILE));
+        createCertificate(
+                "intermediate", P_256, "-CA client-ca.pem -CAkey client-ca.key -days " + intermediateDayCount);
+        issueCertificate("client", "intermediate", P_256, "");
+        Files.write(directory.resolve("client-ca.pem"), Files.readAllBytes(directory.resolve("intermediate.pem")));
+        authorities.addAll(createFiles().readChain(CLIENT_CA_FILE));
+
+        assertThat(new AuthorityPaths(readClientChain(), authorities).findExpiry())
+                .contains(authorities
+                        .get(rootDayCount == 10 ? 0 : 1)
+                        .getNotAfter()
+                        .toInstant());
     }
 
     @Test
@@ -318,8 +349,11 @@ class TlsFilesTest {
     }
 
     private void createCertificate(String name, String keyType, String options) throws Exception {
-        String command = "openssl req -x509 -newkey %2$s -noenc -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem %3$s"
-                .formatted(name, keyType, options);
+        runCommand("openssl req -x509 -newkey %2$s -noenc -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem %3$s"
+                .formatted(name, keyType, options));
+    }
+
+    private void runCommand(String command) throws Exception {
         Process process = new ProcessBuilder(command.strip().split(" "))
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
