@@ -105,10 +105,10 @@ public final class BrokerNode {
      * Closes an idle client connection for a new one, and returns whether shard 0 had one. Otherwise the caller refuses the new one,
      * and another shard closes one for the client's next attempt.
      *
-     * @param principal the only one whose connections may be closed, or null for any
+     * @param principals the only ones whose connections may be closed, in order of preference; empty for any
      */
-    public boolean evictIdleConnection(@Nullable String principal) {
-        return clientLoad.evictIdleConnection(principal);
+    public boolean evictIdleConnection(List<String> principals) {
+        return clientLoad.evictIdleConnection(principals);
     }
 
     /** Hands over leaderships, leaves ISRs and stops serving, then runs {@code onReady} to end the process. */

@@ -5,8 +5,8 @@ import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.control.ClientLoadReport;
 import io.epochlog.runtime.EventLoop;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Frees connections on a full broker, and sends the {@link ClientLoadReport}. Confined to the thread of shard 0. */
 final class ClientLoadMonitor {
@@ -51,10 +51,10 @@ final class ClientLoadMonitor {
     }
 
     /** See {@link BrokerNode#evictIdleConnection}. */
-    boolean evictIdleConnection(@Nullable String principal) {
-        boolean evicted = shards.getShard(0).getKafkaApi().evictIdleSession(principal);
+    boolean evictIdleConnection(List<String> principals) {
+        boolean evicted = shards.getShard(0).getKafkaApi().evictIdleSession(principals);
         if (!evicted) {
-            evictOnNextShard(shards.getShards().tailMap(1).values().iterator(), principal);
+            evictOnNextShard(shards.getShards().tailMap(1).values().iterator(), principals);
         }
         return evicted;
     }
@@ -71,15 +71,15 @@ final class ClientLoadMonitor {
         connectionsRefused = true;
     }
 
-    private void evictOnNextShard(Iterator<BrokerShard> remainingShards, @Nullable String principal) {
+    private void evictOnNextShard(Iterator<BrokerShard> remainingShards, List<String> principals) {
         if (!remainingShards.hasNext()) {
             recordRefusal();
             return;
         }
         BrokerShard shard = remainingShards.next();
         shard.getRuntime().loop().execute(() -> {
-            if (!shard.getKafkaApi().evictIdleSession(principal)) {
-                loop.execute(() -> evictOnNextShard(remainingShards, principal));
+            if (!shard.getKafkaApi().evictIdleSession(principals)) {
+                loop.execute(() -> evictOnNextShard(remainingShards, principals));
             }
         });
     }

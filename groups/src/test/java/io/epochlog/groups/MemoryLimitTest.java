@@ -163,6 +163,43 @@ class MemoryLimitTest {
     }
 
     @Test
+    void membersOfOneUserLeaveMemoryForAnotherAfterFailover() {
+        fixture.settings = createSettings(SETTINGS.maxMemberBytes() * 8 / 5);
+        fixture.restartBroker();
+        selectUser("first");
+        countAccepted(index -> joinGroup(false, "group-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED);
+
+        fixture.settings = SETTINGS;
+        fixture.restartBroker();
+        countAccepted(index -> joinGroup(false, "later-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED);
+
+        selectUser("second");
+        assertThat(countAccepted(index -> joinGroup(false, "other-" + index, "first"), Errors.GROUP_MAX_SIZE_REACHED))
+                .isBetween(1, 5);
+        assertThat(fixture.getCount("group_resets_total")).isZero();
+    }
+
+    @Test
+    void firstMembersOfGroupsWithOffsetsStayWithinOffsetMemory() {
+        int groupCount = 0;
+        while (createClient("group-" + groupCount).commitOffset(1, 0) == Errors.NONE) {
+            groupCount++;
+        }
+
+        int joinCount = countAccepted(
+                index -> {
+                    ConsumerGroupHeartbeatRequestData join = CoordinatorFixture.createJoin("group-" + index, "member");
+                    Errors error = fixture.getHeartbeatError(join);
+                    fixture.callHeartbeat(join.setMemberEpoch(-1));
+                    return error;
+                },
+                Errors.GROUP_MAX_SIZE_REACHED);
+
+        assertThat(joinCount).isBetween(75, 90).isLessThan(groupCount);
+        assertThat(joinGroup(false, "group-0", "member")).isEqualTo(Errors.NONE);
+    }
+
+    @Test
     void offsetsOfFourUsersLeaveMemoryForAnother() {
         fillMemoryAsFirstUser();
         for (String userName : List.of("second", "third", "fourth")) {

@@ -10,6 +10,7 @@ import io.epochlog.runtime.node.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
@@ -55,7 +56,7 @@ final class IdleSessions {
                         "Idle client connections closed for new ones at client.max.connections");
     }
 
-    boolean evictSession(@Nullable String principal) {
+    boolean evictSession(List<String> principals) {
         long maxIdleStartMs = loop.getMonotonicMs() - MIN_IDLE_MS;
         if (!ranked) {
             ranked = true;
@@ -71,7 +72,13 @@ final class IdleSessions {
                     .sorted(EVICTION_ORDER)
                     .forEach(candidate -> addCandidate(candidate.session()));
         }
-        Queue<Session> queue = principal == null ? candidates : candidatesByPrincipal.get(principal);
+        return principals.isEmpty()
+                ? evictFirstIdle(candidates, maxIdleStartMs)
+                : principals.stream()
+                        .anyMatch(principal -> evictFirstIdle(candidatesByPrincipal.get(principal), maxIdleStartMs));
+    }
+
+    private boolean evictFirstIdle(@Nullable Queue<Session> queue, long maxIdleStartMs) {
         while (queue != null && !queue.isEmpty()) {
             Session session = queue.remove();
             if (session.getIdleStartMs() <= maxIdleStartMs) {

@@ -48,6 +48,7 @@ import io.epochlog.replication.replica.LocalReplicas;
 import io.epochlog.runtime.FailureGuard;
 import io.epochlog.runtime.node.NodeRuntime;
 import io.epochlog.storage.api.LogStore;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -79,7 +80,6 @@ import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The Kafka protocol of one shard. Shard 0 accepts all connections and serves all APIs; the others serve those of the data path.
@@ -196,10 +196,10 @@ public final class KafkaApi {
         return sessions.closeSessions(maxCount);
     }
 
-    /** Closes the idle connection, of {@code principal} unless that is null, that is least likely to be used again, and returns whether there was one. */
-    public boolean evictIdleSession(@Nullable String principal) {
+    /** Closes the idle connection, of one of {@code principals} unless that is empty, that is least likely to be used again, and returns whether there was one. */
+    public boolean evictIdleSession(List<String> principals) {
         try {
-            return idleSessions.evictSession(principal);
+            return idleSessions.evictSession(principals);
         } catch (RuntimeException failure) {
             context.failureGuard().containUnlessStateIsAffected("close an idle connection", failure);
             return false;

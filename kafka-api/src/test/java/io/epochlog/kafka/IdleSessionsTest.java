@@ -133,6 +133,6 @@ class IdleSessionsTest {
     }
 
     private boolean evictSession() {
-        return cluster.getBroker(1).api().evictIdleSession(null);
+        return cluster.getBroker(1).api().evictIdleSession(List.of());
     }
 }

@@ -32,6 +32,9 @@ public final class MemberMemory {
     private final PrincipalReserve reserve = new PrincipalReserve();
     private long usedBytes;
 
+    /** The lowest use at an admission since groups were last taken over. */
+    private long takeoverBytes;
+
     public MemberMemory(long maxBytes) {
         this.maxBytes = maxBytes;
     }
@@ -109,15 +112,22 @@ public final class MemberMemory {
         return addedBytes <= 0 || usedBytes + addedBytes <= (firstMember ? maxBytes / 2 : maxBytes / 3 * 2);
     }
 
-    /** Beyond {@link #canAdmit}, each principal gets 1/32 of the limit, while less than 3/4 of it is used. */
+    /** Call for each group that arrives with members, as after a failover. */
+    public void recordTakeover() {
+        takeoverBytes = Long.MAX_VALUE;
+    }
+
+    /** Beyond {@link #canAdmit}, each principal gets 1/32 of the limit, up to 3/4 of it, or 1/16 above the use after a failover. */
     public boolean tryAdmit(
             KafkaPrincipal principal, String groupId, LongSupplier groupBytes, long addedBytes, boolean firstMember) {
         if (canAdmit(MEMBER_BYTES, true)) {
             reserve.clearGrowths();
         }
+        takeoverBytes = Math.min(takeoverBytes, usedBytes);
+        long reserveLimitBytes = Math.clamp(takeoverBytes + maxBytes / 16, maxBytes / 4 * 3, maxBytes / 8 * 9);
         return canAdmit(addedBytes, firstMember)
                 || reserve.tryAdmit(
-                        principal, groupId, groupBytes, addedBytes, maxBytes / 32, maxBytes / 4 * 3 - usedBytes);
+                        principal, groupId, groupBytes, addedBytes, maxBytes / 32, reserveLimitBytes - usedBytes);
     }
 
     /** Call when a group's state machine stops. */

@@ -258,6 +258,7 @@ public final class GroupMachine {
             host.getOffsetMemory().checkGroupCreation(principal, groupId, Errors.GROUP_MAX_SIZE_REACHED);
         }
         if (isIdle()) {
+            host.getOffsetMemory().checkFirstMember(principal, groupId);
             host.getOffsetMemory().checkMarkerLimit(host.getDeletionMarkerCount(groupId));
         }
         MemberMemory memory = context.getMemberMemory();

@@ -23,7 +23,7 @@ public final class OffsetMemory {
     private static final int NEW_GROUP_PERCENT = 75;
     private static final int NEW_PARTITION_PERCENT = 90;
 
-    /** An authenticated principal's ordinary commits end here, which leaves the rest to the {@link PrincipalReserve}. */
+    /** An authenticated principal's ordinary commits and all first members end here, which leaves the rest to the {@link PrincipalReserve}. */
     private static final int AUTHENTICATED_PERCENT = 95;
 
     private static final int RESERVE_PERCENT_PER_PRINCIPAL = 2;
@@ -80,6 +80,19 @@ public final class OffsetMemory {
             reserve.clearGrowths();
         }
         checkGroupUsage(principal, groupId, GROUP_RECORD_BYTES, NEW_GROUP_PERCENT, error, "new groups");
+    }
+
+    /** Throws GROUP_MAX_SIZE_REACHED if the group has only offsets, and the records of its first member do not fit. */
+    public void checkFirstMember(KafkaPrincipal principal, String groupId) {
+        if (!liveRecords.getGroupIds().contains(groupId)) {
+            checkGroupUsage(
+                    principal,
+                    groupId,
+                    GROUP_RECORD_BYTES,
+                    AUTHENTICATED_PERCENT,
+                    Errors.GROUP_MAX_SIZE_REACHED,
+                    "members of groups that never had any");
+        }
     }
 
     public void checkCommits(KafkaPrincipal principal, String groupId, List<OffsetChange> commits) {

@@ -119,6 +119,9 @@ final class ActiveGroups {
         if (records.hasMembers(groupId) && thread.getMemberMemory().exceedsLimit(records.getHeapBytes(groupId))) {
             resetGroup(machine, thread.getMemberMemory().describeUsage());
         } else if (runOrReset(machine, machine::start)) {
+            if (records.hasMembers(groupId)) {
+                thread.getMemberMemory().recordTakeover();
+            }
             return machine;
         }
         return startMachine(groupId);

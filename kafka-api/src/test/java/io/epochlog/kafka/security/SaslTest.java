@@ -166,8 +166,10 @@ class SaslTest {
                 .forEach(client -> client.callApi(new MetadataRequestData(), MetadataResponseData.class));
         cluster.simulation.runForMs(6_000);
 
-        assertThat(cluster.getBroker(1).api().evictIdleSession("User:alice")).isTrue();
-        assertThat(cluster.getBroker(1).api().evictIdleSession("User:alice")).isFalse();
+        assertThat(cluster.getBroker(1).api().evictIdleSession(List.of("User:absent", "User:alice")))
+                .isTrue();
+        assertThat(cluster.getBroker(1).api().evictIdleSession(List.of("User:alice")))
+                .isFalse();
 
         cluster.simulation.runForMs(10);
         assertThat(List.of(notAdmitted, other, admitted))

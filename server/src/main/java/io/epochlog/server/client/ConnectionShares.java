@@ -1,6 +1,7 @@
 package io.epochlog.server.client;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -21,6 +22,15 @@ final class ConnectionShares {
     boolean isShareExhausted(String principal) {
         return getConnectionCount(principal)
                 > MAX_CONNECTIONS_PER_FREE_SLOT * Math.max(0, maxConnectionCount - principalsByLink.size());
+    }
+
+    /** Returns whose idle connections a new one of {@code principal} may replace: the principal with the most, and then itself. */
+    List<String> listEvictablePrincipals(String principal) {
+        return countsByPrincipal.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(largest -> largest.getValue() > getConnectionCount(principal) + 1)
+                .map(largest -> List.of(largest.getKey(), principal))
+                .orElse(List.of(principal));
     }
 
     int getConnectionCount(String principal) {

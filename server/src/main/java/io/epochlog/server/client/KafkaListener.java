@@ -110,8 +110,8 @@ public final class KafkaListener {
     }
 
     public interface IdleConnectionEvictor {
-        /** Closes an idle connection, of {@code principal} unless that is null, and returns whether there was one. */
-        boolean evictConnection(@Nullable String principal);
+        /** Closes an idle connection, of the first of {@code principals} that has one unless that is empty, and returns whether there was one. */
+        boolean evictConnection(List<String> principals);
     }
 
     /** Call before {@link #bindPort}. */
@@ -189,10 +189,11 @@ public final class KafkaListener {
         shares.removeLink(link);
     }
 
-    /** A connection beyond its principal's share can replace an idle one of the same principal. */
+    /** A connection beyond its principal's share can replace an idle one of the principal that has the most, or of its own. */
     private boolean admitPrincipal(SessionLink link, String principal) {
         shares.removeLink(link);
-        if (shares.isShareExhausted(principal) && !idleConnectionEvictor.evictConnection(principal)) {
+        if (shares.isShareExhausted(principal)
+                && !idleConnectionEvictor.evictConnection(shares.listEvictablePrincipals(principal))) {
             rejections.increment();
             log.logWarning(
                     "Refusing the connection from %s: principal=%s has connectionCount=%d, and the rest of client.max.connections=%d is in use or reserved for other principals"
@@ -212,7 +213,9 @@ public final class KafkaListener {
     /** The evicted connection closes a moment later, on its own loop, and counts until then. */
     private boolean evictConnection() {
         return connectionCount < limits.maxConnections() + MAX_CLOSING_COUNT
-                && (evictRefusedLink() || evictUnauthenticatedLink() || idleConnectionEvictor.evictConnection(null));
+                && (evictRefusedLink()
+                        || evictUnauthenticatedLink()
+                        || idleConnectionEvictor.evictConnection(List.of()));
     }
 
     private boolean evictRefusedLink() {

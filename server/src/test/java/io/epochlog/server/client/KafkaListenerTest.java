@@ -97,6 +97,23 @@ class KafkaListenerTest {
     }
 
     @Test
+    void principalBeyondItsShareReplacesIdleConnectionOfLargerOne() throws Exception {
+        startListener(new ClientLimits(MIB, 200, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        for (int count = 0; count < 166; count++) {
+            assertThat(connectPrincipal("User:first")).isTrue();
+        }
+        for (int count = 0; count < 33; count++) {
+            assertThat(connectPrincipal("User:second")).isTrue();
+        }
+        CompletableFuture.runAsync(
+                        () -> listener.setIdleConnectionEvictor(principals -> principals.contains("User:first")),
+                        stateLoop::execute)
+                .join();
+
+        assertThat(connectPrincipal("User:second")).isTrue();
+    }
+
+    @Test
     void principalLeavesConnectionsForOthers() throws Exception {
         startListener(new ClientLimits(MIB, 100, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
         for (int count = 0; count < 97; count++) {

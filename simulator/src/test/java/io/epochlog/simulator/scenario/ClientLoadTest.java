@@ -89,7 +89,7 @@ final class ClientLoadTest {
             SimulatedBroker broker = scenario.getBroker(A);
             assertThat(countLedPartitions(scenario, A)).isEqualTo(PARTITIONS_PER_BROKER);
             for (int count = 0; count < 15; count++) {
-                broker.runtime().loop().execute(() -> broker.node().evictIdleConnection("User:reports"));
+                broker.runtime().loop().execute(() -> broker.node().evictIdleConnection(List.of("User:reports")));
                 scenario.runForMs(1_000);
             }
             return countLedPartitions(scenario, A);
@@ -194,7 +194,7 @@ final class ClientLoadTest {
     private static void acceptAtLimit(ClusterScenario scenario, int connectionCount) {
         SimulatedBroker broker = scenario.getBroker(A);
         for (int count = 0; count < connectionCount; count++) {
-            broker.runtime().loop().execute(() -> broker.node().evictIdleConnection(null));
+            broker.runtime().loop().execute(() -> broker.node().evictIdleConnection(List.of()));
             scenario.runForMs(1_000);
         }
     }
