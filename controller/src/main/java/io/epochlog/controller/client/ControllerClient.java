@@ -387,7 +387,8 @@ public final class ControllerClient implements ControllerChannel {
     private void runTick() {
         if (identity != null && lossReviewIndex != getImage().getIndex()) {
             lossReviewIndex = getImage().getIndex();
-            store.putLostLogs(store.getLostLogs().removeResolved(getImage(), identity));
+            boolean isNewBroker = Objects.requireNonNull(lossFlagger).isNewBroker();
+            store.putLostLogs(store.getLostLogs().removeResolved(getImage(), identity, isNewBroker));
         }
         store.runTick();
         links.runTick();

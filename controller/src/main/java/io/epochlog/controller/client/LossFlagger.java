@@ -1,10 +1,15 @@
 package io.epochlog.controller.client;
 
 import io.epochlog.controller.protocol.ControllerMessage;
+import io.epochlog.metadata.Generations;
+import io.epochlog.metadata.LineageEntry;
+import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.disk.DiskReport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +23,8 @@ final class LossFlagger {
     private final int brokerId;
     private final MetadataStore store;
     private final ControllerChannel controller;
-    private final boolean firstDiskLost;
+    private final boolean newBroker;
+    private final boolean replacesEmptyDirectories;
     private final Set<Integer> lostShardIndexes = new TreeSet<>();
     private final List<PartitionId> damagedIds = new ArrayList<>();
     private final long registrationIndex;
@@ -45,8 +51,25 @@ final class LossFlagger {
             }
             damagedIds.addAll(report.damagedPartitions());
         });
-        // The flags of all shards are on that disk.
-        firstDiskLost = lostShardIndexes.contains(0);
+        replacesEmptyDirectories = registered.replacesEmptyDirectories();
+        newBroker = isFirstRegistration(registered, reports.values());
+    }
+
+    /**
+     * A store counts as lost in a generation's first incarnation only if it is damaged, or if the controllers have no record of its
+     * broker.
+     */
+    private static boolean isFirstRegistration(
+            ControllerMessage.Registered registered, Collection<DiskReport> reports) {
+        int generation = Generations.extractFromIndex(registered.imageIndex());
+        return registered.incarnation() == Generations.getRecoveredIncarnation(generation) + 1
+                && registered.diskLossIncarnation() == registered.incarnation()
+                && reports.stream().allMatch(report -> report.clusterId() == null && !report.allPartitionsDamaged());
+    }
+
+    /** Returns whether the metadata had no record of this broker, which therefore has lost no log that it is assigned. */
+    boolean isNewBroker() {
+        return newBroker;
     }
 
     boolean isComplete() {
@@ -58,25 +81,48 @@ final class LossFlagger {
         if (started) {
             return;
         }
-        if (firstDiskLost || lostShardIndexes.isEmpty()) {
+        // The flags of all shards are on that disk.
+        boolean firstDiskLost = lostShardIndexes.contains(0);
+        if (lostShardIndexes.isEmpty() || (firstDiskLost && !replacesEmptyDirectories)) {
             started = true;
-            writeFlags(onComplete);
+            writeFlags(firstDiskLost, onComplete);
         } else if (controller.getImage().getIndex() >= registrationIndex) {
             started = true;
-            damagedIds.addAll(LostLogs.listPartitions(
-                    controller.getImage(), partition -> lostShardIndexes.contains(partition.getShardIndex(brokerId))));
-            // Until then a recovery can bring back a replica that this image has taken off a lost shard.
-            controller.awaitStableMetadata(() -> writeFlags(onComplete));
+            if (replacesEmptyDirectories) {
+                flagContinuedPartitions(controller.getImage(), onComplete);
+            } else {
+                flagLostShards(controller.getImage(), onComplete);
+            }
         }
     }
 
-    private void writeFlags(Runnable onComplete) {
+    private void flagLostShards(MetadataImage image, Runnable onComplete) {
+        damagedIds.addAll(LostLogs.listPartitions(
+                image, partition -> lostShardIndexes.contains(partition.getShardIndex(brokerId))));
+        // Until then a recovery can bring back a replica that this image has taken off a lost shard.
+        controller.awaitStableMetadata(() -> writeFlags(false, onComplete));
+    }
+
+    /** The replaced directories can have acknowledged records of any partition that has had a leader since the recovery. */
+    private void flagContinuedPartitions(MetadataImage image, Runnable onComplete) {
+        damagedIds.addAll(LostLogs.listPartitions(image, partition -> hasContinued(partition, image.getGeneration())));
+        // A recovery can bring back a partition that an unstable image lacks.
+        writeFlags(!image.getHistory().isStable(), onComplete);
+    }
+
+    private static boolean hasContinued(PartitionState partition, int generation) {
+        LineageEntry lastStart = partition.lastStart();
+        return partition.leader() != null
+                || (lastStart != null && Generations.extractFromEpoch(lastStart.epoch()) >= generation);
+    }
+
+    private void writeFlags(boolean allLost, Runnable onComplete) {
         Runnable completion = () -> {
             complete = true;
             onComplete.run();
         };
-        if (firstDiskLost || !damagedIds.isEmpty()) {
-            store.putLostLogs(store.getLostLogs().addLosses(firstDiskLost, damagedIds));
+        if (allLost || !damagedIds.isEmpty()) {
+            store.putLostLogs(store.getLostLogs().addLosses(allLost, damagedIds));
             store.awaitDurable(completion);
         } else {
             completion.run();

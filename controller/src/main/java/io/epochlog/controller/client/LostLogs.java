@@ -33,8 +33,12 @@ record LostLogs(boolean allLost, Set<PartitionId> partitionIds) {
         return new LostLogs(false, lostIds);
     }
 
-    /** Removes the logs that have caught up, or that the broker no longer has to hold. */
-    LostLogs removeResolved(MetadataImage image, BrokerIncarnation identity) {
+    /**
+     * Removes the logs that have caught up, or that the broker no longer has to hold.
+     *
+     * @param isNewBroker whether {@code identity} is the first incarnation of its broker in the history of {@code image}
+     */
+    LostLogs removeResolved(MetadataImage image, BrokerIncarnation identity, boolean isNewBroker) {
         // A recovery can bring back a partition whose removal is not stable.
         boolean stable = image.getHistory().isStable();
         if (allLost ? !stable : partitionIds.isEmpty()) {
@@ -42,7 +46,7 @@ record LostLogs(boolean allLost, Set<PartitionId> partitionIds) {
         }
         Set<PartitionId> lostIds = new TreeSet<>(
                 allLost
-                        ? listPartitions(image, partition -> isAssigned(partition, identity.brokerId()))
+                        ? listPartitions(image, partition -> !isNewBroker && isAssigned(partition, identity.brokerId()))
                         : partitionIds);
         lostIds.removeIf(partitionId -> {
             PartitionState partition = image.findPartition(partitionId);

@@ -105,7 +105,9 @@ public final class BrokerMembership {
                         decommissioning,
                         null,
                         movedIncarnation,
-                        new TreeMap<>(stores.tailMap(1)))));
+                        new TreeMap<>(stores.tailMap(1)),
+                        UnmountedDirectories.findLastEmptyIncarnation(
+                                state, identity, profile.shardCount(), reports))));
         AbandonedDisks.recordAcceptance(batch, brokerId);
         exits.recordRange(batch, brokerId, endedRange);
         reports.forEach((shardIndex, report) -> {

@@ -111,7 +111,8 @@ public final class RecoverySnapshot {
                         false,
                         null,
                         0,
-                        furtherStores)));
+                        furtherStores,
+                        0)));
     }
 
     /** Target replicas may have been added after this image, and may hold committed records. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedIncarnations incarnations that are proven or declared to acknowledge no more writes
  * @param movedIncarnation the latest incarnation that began on another host than a predecessor that may still run, or 0
  * @param furtherStores by shard index above 0. Use {@link #findStore}, which also covers shard 0
+ * @param lastEmptyIncarnation the latest incarnation up to which the broker has run, since a recovery, only on directories that it found empty; 0 if none
  */
 public record BrokerEvidence(
         Registration registration,
@@ -26,29 +27,58 @@ public record BrokerEvidence(
         boolean decommissioning,
         @Since(4) @Nullable IncarnationRange endedIncarnations,
         @Since(4) long movedIncarnation,
-        @Since(4) Map<Integer, Store> furtherStores) {
+        @Since(4) Map<Integer, Store> furtherStores,
+        @Since(5) long lastEmptyIncarnation) {
     public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
-        this(registration, losses, declaredLost, decommissioning, null, 0, Map.of());
+        this(registration, losses, declaredLost, decommissioning, null, 0, Map.of(), 0);
     }
 
     public BrokerEvidence withEndedIncarnations(IncarnationRange value) {
         return new BrokerEvidence(
-                registration, losses, declaredLost, decommissioning, value, movedIncarnation, furtherStores);
+                registration,
+                losses,
+                declaredLost,
+                decommissioning,
+                value,
+                movedIncarnation,
+                furtherStores,
+                lastEmptyIncarnation);
     }
 
     public BrokerEvidence withMovedIncarnation(long value) {
         return new BrokerEvidence(
-                registration, losses, declaredLost, decommissioning, endedIncarnations, value, furtherStores);
+                registration,
+                losses,
+                declaredLost,
+                decommissioning,
+                endedIncarnations,
+                value,
+                furtherStores,
+                lastEmptyIncarnation);
     }
 
     public BrokerEvidence withDeclaredLost(boolean value) {
         return new BrokerEvidence(
-                registration, losses, value, decommissioning, endedIncarnations, movedIncarnation, furtherStores);
+                registration,
+                losses,
+                value,
+                decommissioning,
+                endedIncarnations,
+                movedIncarnation,
+                furtherStores,
+                lastEmptyIncarnation);
     }
 
     public BrokerEvidence withDecommissioning(boolean value) {
         return new BrokerEvidence(
-                registration, losses, declaredLost, value, endedIncarnations, movedIncarnation, furtherStores);
+                registration,
+                losses,
+                declaredLost,
+                value,
+                endedIncarnations,
+                movedIncarnation,
+                furtherStores,
+                lastEmptyIncarnation);
     }
 
     /** Returns null if the latest registration has no such shard, or if its store has never reported. */

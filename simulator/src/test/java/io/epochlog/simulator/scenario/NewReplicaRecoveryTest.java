@@ -38,19 +38,46 @@ final class NewReplicaRecoveryTest {
         scenario.waitUntil(() -> scenario.getHighWatermark(scenario.getLeaderId()) == 10);
     }
 
-    /** An empty disk flags every log that it is assigned in its first stable image. */
     @Test
-    @ExpectedToFail(
-            value = "the new broker reports a lost log, as one does whose disk was emptied",
-            withExceptions = AssertionError.class)
     void newBrokerThatIsAssignedBeforeItsFirstStableImageDelaysNoElection() {
-        int leaderId = Scenario.runSetUp(() -> {
-            List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 2_000));
-            scenario.cluster.sendRequest(A, new ControllerRequest.AllocateProducerIds(), _ -> {});
-            startNewBroker();
-            return recoverDuringReassignment();
-        });
-        assertThat(leaderId).isNotNegative();
+        delayStableImage();
+        startNewBroker();
+
+        assertThat(recoverDuringReassignment()).isNotNegative();
+        scenario.waitUntil(() -> scenario.getHighWatermark(scenario.getLeaderId()) == 10);
+    }
+
+    @Test
+    void brokerThatIsNewToRecoveredControllersDelaysNoElectionAfterAnotherRecovery() {
+        scenario.cluster.restoreControllers(Map.of());
+        recoverCluster();
+        scenario.waitUntil(scenario.cluster::isHealthy);
+        delayStableImage();
+        startNewBroker();
+
+        assertThat(recoverDuringReassignment()).isNotNegative();
+    }
+
+    /** Its first registration is in the generation's first incarnation too, and the controllers know no disk of it. */
+    @Test
+    void emptiedBrokerIsNotNewToRecoveredControllers() {
+        scenario.cluster.restoreControllers(Map.of());
+        scenario.getNode(C).kill();
+        scenario.getNode(C).getDisk().wipe();
+        scenario.partitionNode(C, List.of(A, B));
+        scenario.cluster.startNode(C);
+        recoverCluster();
+        scenario.startBrokers(A, B, C);
+        scenario.runForMs(2_000);
+
+        assertThat(scenario.getImage().getHistory().isStable()).isTrue();
+        assertThat(scenario.getBroker(C).node().getController().isLogLost(PARTITION_ID))
+                .isTrue();
+    }
+
+    private void delayStableImage() {
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("metadata", 2_000));
+        scenario.cluster.sendRequest(A, new ControllerRequest.AllocateProducerIds(), _ -> {});
     }
 
     /** A store that has completed no registration flags every log that it is assigned. */
@@ -104,11 +131,15 @@ final class NewReplicaRecoveryTest {
         Arrays.stream(brokerIds).forEach(scenario.cluster::startNode);
         scenario.runForMs(500);
 
+        recoverCluster();
+        scenario.startBrokers(brokerIds);
+        scenario.runForMs(10_000);
+    }
+
+    private void recoverCluster() {
         CompletableFuture<ClusterRecovery.Result> recovery = scenario.cluster.startRecovery(100, Set.of(), 300);
         scenario.waitUntil(recovery::isDone);
         assertThat(recovery).isCompleted();
         scenario.cluster.endRecovery();
-        scenario.startBrokers(brokerIds);
-        scenario.runForMs(10_000);
     }
 }
