@@ -29,10 +29,7 @@ was committed before the loss. That needs a new format and a new run of the mode
 In seed 900004090, one follower was flagged after a forced election and the other's disk was emptied. One rule needs no new format: a replica outside the
 recovered ISR, whose own image is newer than its loss, reports no flag. It was not built, because the flagged replicas are members in that seed.
 
-**Unmounted directories.** An independent tester (a model) found the same end without any loss: two brokers run on empty mount points during the recovery, and
-then on their volumes. The changed directory ID flags all their logs. The broker cannot drop that flag, because it gets the same answer for an old disk that
-replaces an intact one. The controller would have to store that it has seen only empty directories since the recovery, which was not built.
-`RecoveryWithoutCopyTest.intactDisksElectLeaderAfterRecoveryOnUnmountedDirectories` is expected to fail.
+**Unmounted directories** caused the same wait without any loss, which [is fixed](bug-recovery-on-unmounted-directories.md).
 
 **Why the controllers must wait.** A, B and C hold offsets 0 to 9. Two executions follow, and each ends with the loss of all controllers:
 
@@ -42,4 +39,4 @@ replaces an intact one. The controller would have to store that it has seen only
 A's log and metadata are equal in both, and the other disks are empty, so the recovered controllers receive the same messages. Electing A in the
 second execution reuses offsets 10 to 19, and a consumer at offset 20 skips the new records. Only a forced election, with its offset gap, is safe there.
 The state of `LostLogRecoveryTest`, where B has copied the records again, has such a twin too: B's disk is rolled back to that copy instead of emptied.
-This argument does not cover the unmounted directories.
+[An attempt](waits-for-an-operator.md) that trusts such a log loses ten records there.

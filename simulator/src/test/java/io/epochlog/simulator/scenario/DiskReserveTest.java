@@ -104,6 +104,31 @@ final class DiskReserveTest {
         assertThat(result).isEqualTo("offset=" + 900 * 50);
     }
 
+    /** The successor has a batch that its leader never synced, and that therefore is not committed. */
+    @Test
+    void successorWithAFullFollowerExposesNoUncommittedOffset() throws IOException {
+        commitBatches(300);
+        scenario.runForMs(1_000);
+        fillDisk(C);
+        commitBatches(600);
+        scenario.getNode(A).stallLoops("wal", 10_000);
+        scenario.sendRecords(A, 50);
+        scenario.runForMs(100);
+        scenario.getNode(A).losePower();
+        scenario.awaitLeader(2, B);
+        scenario.runForMs(5_000);
+        assertThat(scenario.getLog(B).getLogEndOffset()).isEqualTo(901 * 50);
+        String firstResult = scenario.connectClient(B).listLatestOffset();
+
+        scenario.getNode(B).kill();
+        scenario.getNode(B).getDisk().wipe();
+        scenario.startBrokers(A, B);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(A, Scenario.PARTITION_ID));
+
+        assertThat(List.of(firstResult, scenario.connectClient(A).listLatestOffset()))
+                .containsExactly("OFFSET_NOT_AVAILABLE", "offset=" + 900 * 50);
+    }
+
     @Test
     void groupsCommitAfterAFailoverWithAFullFollowerThatIsFarBehind() throws IOException {
         scenario.connectClient(A).findCoordinatorId();

@@ -196,12 +196,26 @@ final class ForcedElectionScenarioTest {
         assertThat(leaderId).isNotNegative();
     }
 
-    private void loseForcedLeaderAfterItsFollowerWasEmptied() {
+    @Test
+    void forcedEpochCommitsWithOnlyAFollowerThatMustEmptyItsLog() {
+        forceElectionBelowLogStart();
+
+        scenario.startBrokers(A);
+
+        scenario.waitUntil(() -> scenario.isEpochCommitted(C, Scenario.PARTITION_ID));
+        assertThat(scenario.listIsr()).containsExactlyInAnyOrder(A, C);
+    }
+
+    private void forceElectionBelowLogStart() {
         scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 6);
         scenario.callController(A, new ControllerRequest.DeleteRecords(Scenario.PARTITION_ID, firstEpoch, 6));
         scenario.commitRecords(A, 1);
         scenario.waitUntil(() -> scenario.getLog(B).getLogStartOffset() == 6);
         scenario.forceElection(2, C, A, B);
+    }
+
+    private void loseForcedLeaderAfterItsFollowerWasEmptied() {
+        forceElectionBelowLogStart();
         scenario.getNode(B).getDisk().wipe();
         scenario.startBrokers(A);
         scenario.waitUntil(() -> scenario.getBroker(A).node().getController().isLogLost(Scenario.PARTITION_ID));
@@ -224,6 +238,23 @@ final class ForcedElectionScenarioTest {
         scenario.waitUntil(scenario.cluster::isHealthy);
         scenario.commitRecords(scenario.getLeaderId(), 1);
         assertThat(scenario.getHighWatermark(scenario.getLeaderId())).isGreaterThan(GAP_END);
+    }
+
+    /** Every replica reports a lost log after a forced epoch, as above, but that epoch has acknowledged records. */
+    @Test
+    void lossOfAllLogsAfterWritesInAForcedEpochElectsNoLeader() {
+        scenario.forceElection(2, C, A, B);
+        scenario.startBrokers(A);
+        scenario.waitUntil(() -> scenario.isEpochCommitted(C, Scenario.PARTITION_ID));
+        scenario.commitRecords(C, 2);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).kill());
+        List.of(A, B, C)
+                .forEach(brokerId -> scenario.getNode(brokerId).getDisk().wipe());
+
+        scenario.startBrokers(A, B, C);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
     }
 
     @Test

@@ -8,13 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.controller.recovery.ClusterRecovery;
 import io.epochlog.metadata.control.ControllerReply;
 import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.testkit.SimulatedDisk;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * R16: B's disk is emptied, and B rejoins the ISR without persisting that. Then C's disk is emptied, and all controllers are
@@ -26,13 +25,37 @@ final class LostLogRecoveryTest {
     @Test
     @ExpectedToFail(
             value = "two reports of a lost log also fit an ISR that lost acknowledged records",
-            withExceptions = AssertionFailedError.class)
+            withExceptions = AssertionError.class)
     void leaderIsElectedWithoutAnOperator() {
-        assertThat(scenario.getLeaderId() >= 0).as("the partition has a leader").isTrue();
+        int leaderId = Scenario.runSetUp(() -> {
+            loseDisksInTurnAndRecover();
+            return scenario.getLeaderId();
+        });
+        assertThat(leaderId).isNotNegative();
+    }
+
+    /** The logs and flags are the same, but B returns on a snapshot, after it has acknowledged further records with C. */
+    @Test
+    void flaggedLogAtTheHighestPositionIsNoEvidence() {
+        rebuildWithoutPersistingMetadata();
+        scenario.runForMs(200);
+        SimulatedDisk.Snapshot snapshot = scenario.getNode(B).getDisk().captureSnapshot();
+        scenario.getNode(A).kill();
+        scenario.waitUntil(() ->
+                scenario.getLeaderId() > A && scenario.isEpochCommitted(scenario.getLeaderId(), Scenario.PARTITION_ID));
+        scenario.commitRecords(scenario.getLeaderId(), 10);
+        wipeBroker(C);
+        scenario.getNode(B).losePower();
+        scenario.getNode(B).getDisk().restoreBlockSnapshot(snapshot);
+
+        recoverCluster();
+
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
     }
 
     @Test
     void forcedElectionKeepsEveryRecord() {
+        loseDisksInTurnAndRecover();
         scenario.declareStopped(A);
         assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
                 .isInstanceOf(ControllerReply.Success.class);
@@ -41,16 +64,23 @@ final class LostLogRecoveryTest {
         scenario.awaitLog("1:[0,10)", A, B, C);
     }
 
-    @BeforeEach
-    void loseDisksInTurnAndRecover() {
+    private void loseDisksInTurnAndRecover() {
+        rebuildWithoutPersistingMetadata();
+        wipeBroker(C);
+        scenario.getNode(B).losePower();
+        recoverCluster();
+    }
+
+    private void rebuildWithoutPersistingMetadata() {
         scenario.commitRecords(A, 10);
         wipeBroker(B);
         scenario.startBrokers(B);
         scenario.runForMs(300);
         scenario.getNode(B).stallLoops("metadata", 10_000);
         scenario.waitUntil(scenario.cluster::isHealthy);
-        wipeBroker(C);
-        scenario.getNode(B).losePower();
+    }
+
+    private void recoverCluster() {
         scenario.cluster.restoreControllers(Map.of());
         scenario.cluster.getBrokerIds().forEach(scenario.cluster::startNode);
         scenario.runForMs(500);

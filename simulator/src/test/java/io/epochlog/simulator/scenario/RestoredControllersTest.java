@@ -335,6 +335,35 @@ final class RestoredControllersTest {
         scenario.awaitLog("1:[0,10)", A, B, C);
     }
 
+    /** A and B never restart, and hold the same copies as when C stays down. */
+    @Test
+    void recoveryWaitsForBrokerThatReturnedAndContinuedWithoutTheRunningOnes() {
+        scenario.runForMs(500);
+        scenario.getNode(C).kill();
+        scenario.declareLost(A, C);
+        scenario.runForMs(500);
+        List.of(A, B).forEach(brokerId -> scenario.partitionNode(brokerId, List.of(C, 3, 4, 100, 101, 102)));
+        scenario.startBrokers(C, 3, 4);
+        scenario.declareLost(C, A);
+        scenario.declareLost(C, B);
+        scenario.forceElection(2, C);
+        executeRequest(C, new ControllerRequest.Reassign(PARTITION_ID, List.of(C, 3, 4)));
+        scenario.waitUntil(() -> scenario.getState().targetReplicas().isEmpty());
+        scenario.runForMs(1_000);
+        scenario.commitRecords(scenario.getLeaderId(), 10);
+
+        killNodes(List.of(C, 3, 4));
+        scenario.cluster.restoreControllers(Map.of());
+        List.of(A, B)
+                .forEach(brokerId -> CONTROLLER_IDS.forEach(
+                        controllerId -> scenario.simulation.getNetwork().resetConnections(brokerId, controllerId)));
+        scenario.simulation.getNetwork().unblockAllLinks();
+        recoverMetadata();
+        scenario.runForMs(10_000);
+
+        assertThat(scenario.getLeaderId()).isEqualTo(-1);
+    }
+
     private void restoreControllersAndOneBroker(BiConsumer<SimulatedDisk, SimulatedDisk.Snapshot> restoreMethod) {
         scenario.runForMs(500);
         Map<Integer, SimulatedDisk.Snapshot> backup = new TreeMap<>(scenario.cluster.backUpControllers());
