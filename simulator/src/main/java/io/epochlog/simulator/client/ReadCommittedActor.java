@@ -1,5 +1,6 @@
 package io.epochlog.simulator.client;
 
+import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.check.CommittedLog;
@@ -26,10 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@code read_committed} consumer of one partition with small fetches. During faults it often seeks backward. */
 public final class ReadCommittedActor extends ClientActor {
+    /** R16: a position is refused only if no record is this close below it, nor {@link #MIN_DISTANCE_TO_NEXT_RECORD} above it. */
+    private static final long MIN_DISTANCE_TO_PREVIOUS_RECORD = 10_000_000_000L;
+
+    private static final long MIN_DISTANCE_TO_NEXT_RECORD = 1_000_000;
+
     private final PartitionId partitionId;
     private final CommittedLog committed;
     private final TransactionChecker checker;
     private long position;
+    private long lastSeekOffset;
     private long lastProgressMs;
 
     public ReadCommittedActor(
@@ -121,11 +128,20 @@ public final class ReadCommittedActor extends ClientActor {
         }
         RandomGenerator random = simulation.getRandom();
         if (faultsActive && random.nextInt(15) == 0) {
-            position = random.nextLong(position + 1);
+            lastSeekOffset = random.nextLong(position + 1);
+            position = lastSeekOffset;
         }
         FetchRequestData request = createFetch(partitionId, position, 1 << random.nextInt(6, 14));
         client.sendRequest(
                 replicaSelector.routeRequest(request, leader, faultsActive), request, 17, new FetchAttempt());
+    }
+
+    /** Returns whether a random seek has imitated a position of an abandoned history. The refusal of any other position is a stall. */
+    private boolean hasSeekedIntoGap() {
+        return position == lastSeekOffset
+                && position >= OffsetGap.OFFSET_INCREMENT
+                && !committed.hasRecordsBetween(
+                        position - MIN_DISTANCE_TO_PREVIOUS_RECORD, position + MIN_DISTANCE_TO_NEXT_RECORD);
     }
 
     private final class FetchAttempt implements ResponseHandler<FetchResponseData> {
@@ -144,6 +160,10 @@ public final class ReadCommittedActor extends ClientActor {
             if (partition == null || partition.errorCode() != 0) {
                 if (partition != null && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
                     position = partition.logStartOffset();
+                } else if (partition != null
+                        && partition.errorCode() == Errors.POLICY_VIOLATION.code()
+                        && hasSeekedIntoGap()) {
+                    position = 0;
                 }
                 client.refreshMetadata();
             } else {
