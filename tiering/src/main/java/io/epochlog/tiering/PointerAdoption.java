@@ -6,6 +6,7 @@ import io.epochlog.metadata.RemotePointer;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.replica.RemoteRestore;
 import io.epochlog.storage.api.PartitionLog;
+import io.epochlog.storage.epoch.EpochHistory;
 import io.epochlog.storage.record.BatchHeader;
 import io.epochlog.tiering.BucketClaims.Access;
 import io.epochlog.tiering.common.Futures;
@@ -14,7 +15,6 @@ import io.epochlog.tiering.format.IndexRoot;
 import io.epochlog.tiering.format.ObjectNames;
 import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -143,15 +143,27 @@ final class PointerAdoption {
                                 : completedFuture(endOffset));
     }
 
+    /** The record at {@code offset} is dropped, so its object cannot be replaced if the bucket has lost it. */
     private CompletableFuture<Boolean> hasEpochOfLog(IndexRoot root, long offset) {
         return objects.findEntry(root.entries(), offset, IndexEntry.BLOCK_LEVEL)
                 .thenCompose(block -> objects.readRange(block.range()))
-                .thenApply(batches -> {
-                    ByteBuffer batch = RemoteBlock.sliceBatches(batches, offset, offset + 1, 0);
-                    return offset < log.getEpochHistory().getStartOffset()
-                            || BatchHeader.getLeaderEpoch(batch, 0)
-                                    == log.getEpochHistory().findEpochAt(offset);
-                });
+                .thenApply(batches ->
+                        BatchHeader.getLeaderEpoch(RemoteBlock.sliceBatches(batches, offset, offset + 1, 0), 0))
+                .exceptionallyCompose(_ -> findEpochInState(root, offset))
+                .thenApply(epoch -> offset < log.getEpochHistory().getStartOffset()
+                        || epoch == log.getEpochHistory().findEpochAt(offset));
+    }
+
+    /** The result is -1 if the state of {@code root} is lost, or has pruned the epoch at {@code offset}. */
+    private CompletableFuture<Integer> findEpochInState(IndexRoot root, long offset) {
+        return checks.checkState(root)
+                .thenCompose(intact -> intact
+                        ? StateTransfer.readHeader(objects, root).thenApply(snapshot -> {
+                            EpochHistory history = new EpochHistory();
+                            history.replaceEntries(snapshot.history());
+                            return history.findEpochAt(offset);
+                        })
+                        : completedFuture(-1));
     }
 
     private long getRetainedStartOffset() {
