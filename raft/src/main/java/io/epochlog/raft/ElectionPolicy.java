@@ -37,6 +37,10 @@ final class ElectionPolicy {
     private final Set<Integer> syncingPeerIds = new TreeSet<>();
     private int failedElectionCount;
     private long yieldDeadlineMs;
+
+    /** The granted votes and pre-votes that wait for a sync. */
+    private int unsentGrantCount;
+
     private boolean requesterHasPriority;
 
     ElectionPolicy(VoterContext context, RaftNodeImpl node, ScaledClock clock, Executor executor) {
@@ -152,12 +156,20 @@ final class ElectionPolicy {
                 && result.granted()
                 && (requesterHasPriority || !result.preVote())
                 && context.getLink(peerId).isResponsive()) {
-            yieldToCandidate();
-            context.store().runWhenDurable(this::yieldToCandidate);
+            unsentGrantCount++;
+            context.store().runWhenDurable(() -> {
+                unsentGrantCount--;
+                yieldDeadlineMs = loop.getMonotonicMs() + intervalMs;
+            });
         }
-        return !(message instanceof Ballot ballot
+        return !isSuppressedPreVote(message);
+    }
+
+    /** The result can change while {@code message} waits for a sync, during which this voter can support a candidate. */
+    boolean isSuppressedPreVote(PeerMessage message) {
+        return message instanceof Ballot ballot
                 && ballot.preVote()
-                && (isYielding() || !state.isVotingMember(state.localEndpoint())));
+                && (isYielding() || !state.isVotingMember(state.localEndpoint()));
     }
 
     /**
@@ -215,11 +227,7 @@ final class ElectionPolicy {
         }
     }
 
-    private void yieldToCandidate() {
-        yieldDeadlineMs = loop.getMonotonicMs() + intervalMs;
-    }
-
     private boolean isYielding() {
-        return loop.getMonotonicMs() < yieldDeadlineMs;
+        return unsentGrantCount > 0 || loop.getMonotonicMs() < yieldDeadlineMs;
     }
 }

@@ -267,7 +267,11 @@ final class JoinedVoter implements RaftNodeExecutor, Transport {
             link.sendMessage(message);
         } else if (message != null && !suspended && isEligible(message) && elections.admitOutbound(peerId, message)) {
             PeerMessage markedMessage = rollbackDetector.markOutbound(message);
-            context.store().runWhenDurable(() -> link.sendMessage(markedMessage));
+            context.store().runWhenDurable(() -> {
+                if (!elections.isSuppressedPreVote(markedMessage)) {
+                    link.sendMessage(markedMessage);
+                }
+            });
         }
     }
 

@@ -146,6 +146,32 @@ class FailoverTest {
         }
     }
 
+    /** The candidate's term, the votes and the first entry take one sync each. */
+    @ParameterizedTest(name = "voterCount={0}, syncMs={1}, transfersLeadership={2}")
+    @CsvSource({"3, 500, true", "3, 1000, false", "3, 2500, false", "5, 1000, true", "5, 500, false"})
+    void electsLeaderInOneTermWhenAllSyncsAreSlow(int voterCount, long syncMs, boolean transfersLeadership) {
+        for (int seed = 0; seed < 10; seed++) {
+            TestQuorum quorum = TestQuorum.startVoters(new TestQuorum(seed, voterCount));
+            quorum.getSimulation().runForMs(1_000 + 7L * seed);
+            quorum.listNodeIds().forEach(id -> quorum.getNode(id).setFixedThreadDelayNanos(syncMs * 1_000_000));
+            quorum.commitEntries(2, 0);
+            int leaderId = quorum.awaitLeaderId();
+            int term = quorum.getTerm(leaderId);
+
+            if (transfersLeadership) {
+                quorum.getVoter(leaderId)
+                        .getLog()
+                        .transferLeadership(quorum.getOtherIds(leaderId).getFirst());
+            } else {
+                quorum.getNode(leaderId).stallLoops("", 900);
+            }
+            quorum.getSimulation().runForMs(3 * syncMs + 1_000);
+
+            assertThat(quorum.findLeaderId()).as("leaderId with seed=%d", seed).isPositive();
+            assertThat(quorum.getTerm(quorum.findLeaderId())).isEqualTo(term + 1);
+        }
+    }
+
     private static void pauseFollower(TestQuorum quorum, int leaderId, long pauseMs, long delayMs) {
         quorum.getNode(quorum.getOtherIds(leaderId).getFirst()).stallLoops("", pauseMs);
         quorum.getSimulation().runForMs(pauseMs + delayMs);

@@ -54,6 +54,7 @@ public final class SimulatedNode {
     private long pauseStartMs;
     private int maxProtocolVersion = ProtocolVersions.SUPPORTED.max();
     private long maxThreadDelayNanos = 1_000_000;
+    private long fixedThreadDelayNanos;
 
     SimulatedNode(Simulation simulation, int nodeId, SplittableRandom random) {
         this.simulation = simulation;
@@ -177,6 +178,11 @@ public final class SimulatedNode {
         maxThreadDelayNanos = delayNanos;
     }
 
+    /** Sets a delay that is added to the random one of {@link #setMaxThreadDelayNanos}. */
+    public void setFixedThreadDelayNanos(long delayNanos) {
+        fixedThreadDelayNanos = delayNanos;
+    }
+
     /** Refuses connections to any other endpoint. By default connections are routed by node ID alone. */
     public void setEndpoint(Endpoint endpoint) {
         this.endpoint = endpoint;
@@ -277,7 +283,7 @@ public final class SimulatedNode {
     }
 
     long drawThreadDelayNanos() {
-        return random.nextLong(maxThreadDelayNanos + 1);
+        return fixedThreadDelayNanos + random.nextLong(maxThreadDelayNanos + 1);
     }
 
     /** A state thread runs many tasks in a row, so only few of them wait for it to be scheduled. */
