@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** S1: stores one range of a leader's stable batches as a data object. Confined to the state thread. */
@@ -22,6 +23,7 @@ final class DataObjectBuilder {
     private final ArrayPool arrays;
     private final PartitionLeader leader;
     private final ObjectWriter writer;
+    private final Consumer<ByteBuffer> blockVisitor;
     private final List<IndexEntry> blocks = new ArrayList<>();
     private final List<ByteBuffer> blockBatches = new ArrayList<>();
 
@@ -32,13 +34,15 @@ final class DataObjectBuilder {
     private long cumulativeBytes;
     private long stampMs;
 
-    /** {@code previous} is the entry that the object follows, if any. */
+    /** {@code previous} is the entry that the object follows, if any. {@code blockVisitor} gets the batches of each block, in order. */
     DataObjectBuilder(
             TieringSettings settings,
             ArrayPool arrays,
             PartitionLeader leader,
             ObjectWriter writer,
-            @Nullable IndexEntry previous) {
+            @Nullable IndexEntry previous,
+            Consumer<ByteBuffer> blockVisitor) {
+        this.blockVisitor = blockVisitor;
         this.settings = settings;
         this.arrays = arrays;
         this.leader = leader;
@@ -96,6 +100,7 @@ final class DataObjectBuilder {
             if (aborts == null) {
                 throw new TieringException("the aborted transactions below offset=" + endOffset + " are unreadable");
             }
+            blockVisitor.accept(batches);
             addEntry(batches, blockStampMs, endOffset, aborts);
             return endOffset;
         });

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.runtime.objectstore.ObjectStoreException;
+import io.epochlog.storage.snapshot.LogSnapshot;
 import io.epochlog.tiering.common.ChecksumException;
 import io.epochlog.tiering.common.Futures;
 import io.epochlog.tiering.format.IndexEntry;
@@ -61,6 +62,12 @@ record ObjectChecks(TieringContext context, PartitionObjects objects, BlockReade
                     previous -> previous ? objects.hasObjectEndingWith(part) : completedFuture(false));
         }
         return intact;
+    }
+
+    /** Returns the state of {@code root} without the content of its producer file, and nothing if that is lost. */
+    CompletableFuture<Optional<LogSnapshot>> findStateHeader(IndexRoot root) {
+        return readLastRange(root.state().getFirst())
+                .thenApply(bytes -> bytes.map(IndexRoot.STATE_FORMAT::decodeValue));
     }
 
     /** Returns the data object that contains {@code offset}, or the first lost page above it, which has a higher level. */

@@ -156,14 +156,11 @@ final class PointerAdoption {
 
     /** The result is -1 if the state of {@code root} is lost, or has pruned the epoch at {@code offset}. */
     private CompletableFuture<Integer> findEpochInState(IndexRoot root, long offset) {
-        return checks.checkState(root)
-                .thenCompose(intact -> intact
-                        ? StateTransfer.readHeader(objects, root).thenApply(snapshot -> {
-                            EpochHistory history = new EpochHistory();
-                            history.replaceEntries(snapshot.history());
-                            return history.findEpochAt(offset);
-                        })
-                        : completedFuture(-1));
+        return checks.findStateHeader(root).thenApply(state -> {
+            EpochHistory history = new EpochHistory();
+            state.ifPresent(snapshot -> history.replaceEntries(snapshot.history()));
+            return history.findEpochAt(offset);
+        });
     }
 
     private long getRetainedStartOffset() {

@@ -13,7 +13,7 @@ import java.util.function.LongPredicate;
 
 /**
  * S17: finds transactions in uploads. An upload can end between two records of a committed one, and its other partitions upload at other times. The
- * uploaded state shows neither, so the batches must be read. Confined to the state thread.
+ * uploaded state need not show either, so the batches must be read. Confined to the state thread.
  */
 final class TransactionScan {
     private final ObjectChecks checks;

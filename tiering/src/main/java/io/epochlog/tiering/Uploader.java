@@ -9,11 +9,14 @@ import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.storage.api.PartitionLog;
 import io.epochlog.storage.api.RepairSource;
 import io.epochlog.storage.snapshot.LogSnapshot;
+import io.epochlog.storage.transaction.OpenTransactions;
 import io.epochlog.storage.transaction.TransactionRange;
 import io.epochlog.tiering.common.TaskLimiter;
+import io.epochlog.tiering.common.UploadedTransactions;
 import io.epochlog.tiering.format.AttemptId;
 import io.epochlog.tiering.format.IndexEntry;
 import io.epochlog.tiering.format.IndexRoot;
+import io.epochlog.tiering.format.ObjectRange;
 import io.epochlog.tiering.format.TieringException;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One leadership's attempts to commit a new root. Each stores its objects, has them verified, and commits. One runs at a time. Confined to the state thread. */
 final class Uploader {
@@ -32,6 +36,11 @@ final class Uploader {
     private final ObjectChecks checks;
     private final int nonce;
     private long lastAttemptNumber;
+
+    /** The state that this leadership has stored last, and its open transactions, which spare the next upload a read. */
+    private List<ObjectRange> lastState = List.of();
+
+    private @Nullable OpenTransactions lastTransactions;
 
     /** What the uploaders of one shard share. {@code limiter} bounds the data objects in memory. */
     record Shared(
@@ -87,23 +96,30 @@ final class Uploader {
 
     /** Commits a root with one more object. */
     CompletableFuture<Void> appendObject(RemotePointer parent) {
-        return editRoot(parent, (root, editor) -> {
-            DataObjectBuilder builder = new DataObjectBuilder(
-                    context.settings,
-                    shared.arrays(),
-                    leader,
-                    editor.writer(),
-                    root.entries().isEmpty() ? null : root.entries().getLast());
-            return shared.limiter()
-                    .runTask(() -> {
-                        long endOffset = getUploadLimit();
-                        TieringException.checkCondition(
-                                !leader.hasEnded() && root.endOffset() < endOffset,
-                                "the leadership or the log start has changed");
-                        return builder.uploadRange(root.endOffset(), endOffset, context.settings.objectBytes());
-                    })
-                    .thenCompose(object -> extendRoot(root, editor, object, builder.listAborts()));
-        });
+        return editRoot(
+                parent,
+                (root, editor) ->
+                        loadTransactions(root).thenCompose(transactions -> uploadObject(root, editor, transactions)));
+    }
+
+    private CompletableFuture<IndexRoot> uploadObject(
+            IndexRoot root, IndexEditor editor, UploadedTransactions transactions) {
+        DataObjectBuilder builder = new DataObjectBuilder(
+                context.settings,
+                shared.arrays(),
+                leader,
+                editor.writer(),
+                root.entries().isEmpty() ? null : root.entries().getLast(),
+                transactions::applyBatches);
+        return shared.limiter()
+                .runTask(() -> {
+                    long endOffset = getUploadLimit();
+                    TieringException.checkCondition(
+                            !leader.hasEnded() && root.endOffset() < endOffset,
+                            "the leadership or the log start has changed");
+                    return builder.uploadRange(root.endOffset(), endOffset, context.settings.objectBytes());
+                })
+                .thenCompose(object -> extendRoot(root, editor, object, builder.listAborts(), transactions));
     }
 
     /** S12: commits a root in which a new copy replaces the data object of {@code lost}. */
@@ -113,7 +129,7 @@ final class Uploader {
             TieringException.checkCondition(offset < lost.endOffset(), "the lost object has expired");
             return shared.limiter()
                     .runTask(() -> new DataObjectBuilder(
-                                    context.settings, shared.arrays(), leader, editor.writer(), null)
+                                    context.settings, shared.arrays(), leader, editor.writer(), null, _ -> {})
                             .uploadRange(offset, lost.endOffset(), Long.MAX_VALUE))
                     .thenCompose(object -> editor.replaceObject(root.entries(), object))
                     .thenApply(entries -> root.withEntries(root.startOffset(), entries));
@@ -212,10 +228,14 @@ final class Uploader {
     }
 
     private CompletableFuture<IndexRoot> extendRoot(
-            IndexRoot root, IndexEditor editor, IndexEntry object, List<TransactionRange> aborts) {
+            IndexRoot root,
+            IndexEditor editor,
+            IndexEntry object,
+            List<TransactionRange> aborts,
+            UploadedTransactions transactions) {
         Map<Long, Long> markerOffsets = mergeAborts(root.abortMarkerOffsets(), aborts, object.endOffset());
         return editor.appendEntry(root.entries(), object)
-                .thenCompose(entries -> exportState(object.endOffset())
+                .thenCompose(entries -> exportState(object.endOffset(), transactions)
                         .thenCompose(snapshot -> attachState(
                                 root.withEntries(root.startOffset(), entries), editor, snapshot, markerOffsets)));
     }
@@ -225,7 +245,8 @@ final class Uploader {
         return (shortened
                         ? collectAborts(root, root.startOffset(), Map.of())
                         : completedFuture(root.abortMarkerOffsets()))
-                .thenCompose(markerOffsets -> exportState(root.endOffset())
+                .thenCompose(markerOffsets -> loadTransactions(root)
+                        .thenCompose(transactions -> exportState(root.endOffset(), transactions))
                         .thenCompose(snapshot -> attachState(root, editor, snapshot, markerOffsets)));
     }
 
@@ -252,15 +273,33 @@ final class Uploader {
         return markerOffsets;
     }
 
-    private CompletableFuture<LogSnapshot> exportState(long offset) {
-        return StateTransfer.exportState(shared.localLogs(), leader.getPartitionId(), offset);
+    private CompletableFuture<LogSnapshot> exportState(long offset, UploadedTransactions transactions) {
+        return StateTransfer.exportState(shared.localLogs(), leader.getPartitionId(), offset)
+                .thenApply(transactions::addToSnapshot);
+    }
+
+    /** A lost state lists no transaction, so that it cannot stop the uploads. */
+    private CompletableFuture<UploadedTransactions> loadTransactions(IndexRoot root) {
+        if (root.entries().isEmpty()) {
+            return completedFuture(new UploadedTransactions(null, root.endOffset()));
+        }
+        if (root.state().equals(lastState)) {
+            return completedFuture(new UploadedTransactions(lastTransactions, root.endOffset()));
+        }
+        return checks.findStateHeader(root)
+                .thenApply(state -> new UploadedTransactions(
+                        state.map(LogSnapshot::openTransactions).orElse(null), root.endOffset()));
     }
 
     private CompletableFuture<IndexRoot> attachState(
             IndexRoot root, IndexEditor editor, LogSnapshot snapshot, Map<Long, Long> markerOffsets) {
         int lastEpoch = log.getEpochHistory().findEpochAt(root.endOffset() - 1);
         return StateTransfer.uploadState(shared.localLogs(), leader.getPartitionId(), snapshot, editor.writer())
-                .thenApply(state -> new IndexRoot(
-                        root.startOffset(), root.endOffset(), lastEpoch, markerOffsets, root.entries(), state));
+                .thenApply(state -> {
+                    lastState = state;
+                    lastTransactions = snapshot.openTransactions();
+                    return new IndexRoot(
+                            root.startOffset(), root.endOffset(), lastEpoch, markerOffsets, root.entries(), state);
+                });
     }
 }

@@ -38,6 +38,10 @@ public record LogSnapshot(
                 : new LogSnapshot(offset, history, EMPTY.producerState, run, droppedTimestamps, openTransactions);
     }
 
+    public LogSnapshot withOpenTransactions(OpenTransactions transactions) {
+        return new LogSnapshot(offset, history, producerState, producerFile, droppedTimestamps, transactions);
+    }
+
     public LogSnapshot markEntriesOmitted() {
         return droppedTimestamps == null ? this : withDroppedTimestamps(droppedTimestamps.markEntriesOmitted());
     }

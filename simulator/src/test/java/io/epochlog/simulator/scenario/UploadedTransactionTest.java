@@ -1,0 +1,78 @@
+package io.epochlog.simulator.scenario;
+
+import static io.epochlog.simulator.scenario.Scenario.A;
+import static io.epochlog.simulator.scenario.Scenario.B;
+import static io.epochlog.simulator.scenario.Scenario.C;
+import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.metadata.control.ControllerRequest;
+import io.epochlog.simulator.client.TransactionRequests;
+import io.epochlog.simulator.cluster.NodeSettings;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** S17: a forced leader continues from uploads that end before a transaction's marker, while its followers keep that transaction's records. */
+final class UploadedTransactionTest {
+    private final TransactionScenario producer =
+            new TransactionScenario(1, NodeSettings.FIXED_LEADERS, List.of(3, 4, C), UPLOADS);
+    private final TieredScenario tiered = new TieredScenario(producer.scenario);
+    private final ClusterScenario scenario = tiered.scenario;
+
+    /** With {@code uploadsAgain}, the last object is from another leader, and has no record of the transaction. */
+    @ParameterizedTest(name = "committed={0}, uploadsAgain={1}")
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void allReplicasKeepUploadedOutcomeAfterNextTransaction(boolean committed, boolean uploadsAgain) {
+        scenario.partitionNode(C, List.of(A, B));
+        producer.initProducer();
+        producer.writeValue(0, "first");
+        TransactionRequests firstRequests = producer.requests;
+        TransactionRequests secondRequests = beginTransaction("second");
+        var _ = beginTransaction("third");
+        // The open transactions hold the stable offset, and so the uploads, below the first one's marker.
+        endTransaction(firstRequests, committed);
+        scenario.waitUntil(() -> tiered.getPointer().endOffset() == 1);
+        if (uploadsAgain) {
+            scenario.getNode(A).kill();
+            scenario.startBrokers(A);
+            scenario.waitUntil(() -> scenario.getLeaderId() == B);
+            endTransaction(secondRequests, false);
+            scenario.waitUntil(() -> tiered.getPointer().endOffset() == 2);
+        }
+        scenario.runForMs(1_000);
+        assertThat(scenario.getLog(C).getLogEndOffset()).isZero();
+
+        scenario.forceElection(uploadsAgain ? 3 : 2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        // The leader reviews its open transactions meanwhile.
+        scenario.runForMs(3_000);
+        producer.requests = firstRequests;
+        producer.initProducer();
+        producer.writeValue(0, "next");
+        producer.endTransaction(!committed);
+        scenario.runForMs(3_000);
+
+        List<String> expectedValues = List.of(committed ? "first" : "next");
+        assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
+        scenario.callController(C, new ControllerRequest.SetDraining(C, true));
+        scenario.waitUntil(() -> scenario.getLeaderId() == A || scenario.getLeaderId() == B);
+        scenario.runForMs(3_000);
+        assertThat(scenario.getLog(scenario.getLeaderId()).getLogStartOffset()).isZero();
+        assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
+    }
+
+    private TransactionRequests beginTransaction(String transactionalId) {
+        producer.requests = TransactionRequests.createUninitialized(
+                transactionalId, TransactionScenario.GROUP_ID, Scenario.TOPIC_NAME);
+        producer.initProducer();
+        producer.writeValue(0, transactionalId);
+        return producer.requests;
+    }
+
+    private void endTransaction(TransactionRequests requests, boolean committed) {
+        producer.requests = requests;
+        producer.endTransaction(committed);
+    }
+}
