@@ -1,0 +1,26 @@
+# The last seed campaigns of 0.5.0
+
+The seeds from 940,000,000 on ran on `bc3f611d`. Those from 83,200,000 (500) and 91,200,000 (1,500) ran with one fix, and each of their failures repeats without it.
+Seeds 930001600 and 930018386 are from [the previous campaign](seed-campaigns-0.5.0-stalls.md).
+
+| Seed | Report | Diagnosis |
+|---|---|---|
+| 83200173 | **Wrong answer:** a consumer drops a committed transaction | [Fixed](bug-uploaded-state-omits-transactions.md) |
+| 930018386 | Uploads do not resume | [Fixed](bug-lost-dropped-object-stops-uploads.md) |
+| 940003424 | P3: a consumer with epoch 0 is told 6 instead of 7 | The same as seeds 930004834 and 930016356 |
+| 930001600 | A `read_committed` consumer stays in an offset gap | The simulated consumer's error; see below |
+| 940001577 | P5: three partitions accept no write for 7 s | The simulator's sizes. A leadership return began just before the controllers' links were delayed by 600 ms. That seed retains 500 bytes of deltas, so each update was a snapshot of three chunks, each with a round trip of 1.2 s. It passes with the production size of 8 MiB from the congestion on |
+| 91201425, 940010830 | Uploads or drops are incomplete after 30 s | The simulator's sizes. Four to seven offset gaps take 70 to 110 objects of 1,500 bytes, under bucket faults. A trace shows progress up to the limit. In production, a gap is 28 KB of one object |
+| 83200461 | The offsets partition stays offline | The simulated operator repeats a forced election that asks for `broker declare-stopped`, and never runs that |
+| 940010907 | No result within two minutes | The machine was overloaded. Alone, it passes in 63 s, with 985,579 steps |
+
+No limit or size was changed for the last four rows.
+
+## Seed 930001600
+
+During faults, `ReadCommittedActor` seeks to a random earlier offset. After two recoveries that was 1,634,265,760,176, deep inside a restore gap. The leader answered
+`POLICY_VIOLATION`, as [documented](../docs/internals/epochs.md#positions-of-an-abandoned-history) and as `RestoredHistoryTest` requires, and the consumer repeated that Fetch forever.
+The first guess, a filler of compaction that spans the gap, was wrong.
+
+It now starts again from offset 0 after that error, but only if its own random seek chose the position, and the checker's log has no record within the documented distances of it.
+A refusal of any other position still fails the seed.
