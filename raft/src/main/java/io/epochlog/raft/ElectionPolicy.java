@@ -15,6 +15,7 @@ import io.microraft.impl.state.RaftState;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Decides when elections start, on the state thread. Heartbeats do not wait for the disk,
@@ -24,6 +25,7 @@ final class ElectionPolicy {
     private static final int HANDOVER_INTERVALS = 3;
     private static final int MAX_BACKOFF_EXPONENT = 2;
     private static final int MAX_TIMEOUT_EXTENSIONS = 16;
+    private static final int MAX_CANDIDATE_SYNC_INTERVALS = 30;
 
     private final VoterContext context;
     private final RaftNodeImpl node;
@@ -37,10 +39,7 @@ final class ElectionPolicy {
     private final Set<Integer> syncingPeerIds = new TreeSet<>();
     private int failedElectionCount;
     private long yieldDeadlineMs;
-
-    /** The granted votes and pre-votes that wait for a sync. */
-    private int unsentGrantCount;
-
+    private int awaitedSyncCount;
     private boolean requesterHasPriority;
 
     ElectionPolicy(VoterContext context, RaftNodeImpl node, ScaledClock clock, Executor executor) {
@@ -156,11 +155,7 @@ final class ElectionPolicy {
                 && result.granted()
                 && (requesterHasPriority || !result.preVote())
                 && context.getLink(peerId).isResponsive()) {
-            unsentGrantCount++;
-            context.store().runWhenDurable(() -> {
-                unsentGrantCount--;
-                yieldDeadlineMs = loop.getMonotonicMs() + intervalMs;
-            });
+            yieldPastSync(_ -> intervalMs);
         }
         return !isSuppressedPreVote(message);
     }
@@ -187,6 +182,8 @@ final class ElectionPolicy {
             requestPreVotes();
         } else {
             yieldDeadlineMs = Math.max(yieldDeadlineMs, loop.getMonotonicMs() + intervalMs / 2);
+            // The candidate of this term sends its requests after its own sync, which can be slower than this voter's.
+            yieldPastSync(syncMs -> Math.min(syncMs, (long) MAX_CANDIDATE_SYNC_INTERVALS * intervalMs));
         }
     }
 
@@ -227,7 +224,18 @@ final class ElectionPolicy {
         }
     }
 
+    /** {@code extensionMs} maps the time until the pending writes were durable to the time to yield after that. */
+    private void yieldPastSync(LongUnaryOperator extensionMs) {
+        long startMs = loop.getMonotonicMs();
+        awaitedSyncCount++;
+        context.store().runWhenDurable(() -> {
+            long nowMs = loop.getMonotonicMs();
+            awaitedSyncCount--;
+            yieldDeadlineMs = Math.max(yieldDeadlineMs, nowMs + extensionMs.applyAsLong(nowMs - startMs));
+        });
+    }
+
     private boolean isYielding() {
-        return unsentGrantCount > 0 || loop.getMonotonicMs() < yieldDeadlineMs;
+        return awaitedSyncCount > 0 || loop.getMonotonicMs() < yieldDeadlineMs;
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Availability with the default timeouts, in virtual time. */
 class FailoverTest {
@@ -169,6 +170,25 @@ class FailoverTest {
 
             assertThat(quorum.findLeaderId()).as("leaderId with seed=%d", seed).isPositive();
             assertThat(quorum.getTerm(quorum.findLeaderId())).isEqualTo(term + 1);
+        }
+    }
+
+    /** A candidate writes its term twice, so the other voters have synced that term before its requests arrive. */
+    @ParameterizedTest(name = "voterCount={0}")
+    @ValueSource(ints = {3, 5})
+    void electsCandidateWhoseSyncsAreSlowerThanThoseOfOtherSlowVoters(int voterCount) {
+        for (int seed = 0; seed < 10; seed++) {
+            TestQuorum quorum = TestQuorum.startVoters(new TestQuorum(seed, voterCount));
+            quorum.getSimulation().runForMs(1_000 + 7L * seed);
+            int leaderId = quorum.awaitLeaderId();
+            int successorId = quorum.getOtherIds(leaderId).getFirst();
+            quorum.listNodeIds().forEach(id -> quorum.getNode(id).setFixedThreadDelayNanos(1_000_000_000));
+            quorum.getNode(successorId).setFixedThreadDelayNanos(1_400_000_000);
+
+            quorum.getVoter(leaderId).getLog().transferLeadership(successorId);
+            quorum.getSimulation().runForMs(5_000);
+
+            assertThat(quorum.findLeaderId()).as("leaderId with seed=%d", seed).isEqualTo(successorId);
         }
     }
 
