@@ -1,13 +1,13 @@
 # The last seed campaigns of 0.5.0
 
-The seeds from 940,000,000 on ran on `bc3f611d`. Those from 83,200,000 (500) and 91,200,000 (1,500) ran with one fix, and each of their failures repeats without it.
+The seeds from 940,000,000 on ran on `bc3f611d`. Those from 83,200,000 (500) and 91,200,000 (1,500) ran with one fix, and each of their failures repeats without it. Those from 83,300,000 (800) and 91,300,000 (1,500) ran with two more.
 Seeds 930001600 and 930018386 are from [the previous campaign](seed-campaigns-0.5.0-stalls.md).
 
 | Seed | Report | Diagnosis |
 |---|---|---|
 | 83200173 | **Wrong answer:** a consumer drops a committed transaction | [Fixed](bug-uploaded-state-omits-transactions.md) |
 | 930018386 | Uploads do not resume | [Fixed](bug-lost-dropped-object-stops-uploads.md) |
-| 940003424 | P3: a consumer with epoch 0 is told 6 instead of 7 | The same as seeds 930004834 and 930016356 |
+| 940003424, 83300343 | P3: a consumer is told a divergence that is one or two records too early | [Fixed](bug-pruned-epoch-taken-for-abandoned.md), like seeds 930004834 and 930016356 |
 | 930001600 | A `read_committed` consumer stays in an offset gap | The simulated consumer's error; see below |
 | 940001577 | P5: three partitions accept no write for 7 s | The simulator's sizes. A leadership return began just before the controllers' links were delayed by 600 ms. That seed retains 500 bytes of deltas, so each update was a snapshot of three chunks, each with a round trip of 1.2 s. It passes with the production size of 8 MiB from the congestion on |
 | 91201425, 940010830 | Uploads or drops are incomplete after 30 s | The simulator's sizes. Four to seven offset gaps take 70 to 110 objects of 1,500 bytes, under bucket faults. A trace shows progress up to the limit. In production, a gap is 28 KB of one object |
