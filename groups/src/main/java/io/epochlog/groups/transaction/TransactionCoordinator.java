@@ -233,14 +233,16 @@ public final class TransactionCoordinator {
         Transaction ongoing = known.findOngoingTransaction();
         if (ongoing == null) {
             Transaction last = known.transaction();
-            if (!raisesEpoch && last != null && last.producer().equals(claimed) && last.outcome() == outcome) {
+            Outcome lastOutcome = last != null && last.producer().equals(claimed) ? last.outcome() : null;
+            if (!raisesEpoch && lastOutcome == outcome) {
                 return claimed;
             }
             if (raisesEpoch && outcome == Outcome.COMMITTED && idsWithEmptyCommit.add(id)) {
                 // Java's commit can overtake its first batch, which it then sends before it repeats the commit.
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
             }
-            if (!raisesEpoch || outcome == Outcome.COMMITTED) {
+            // In version 1, an abort after a commit can come from a client that has missed the commit's response.
+            if (outcome == Outcome.COMMITTED || (!raisesEpoch && lastOutcome != null)) {
                 idsWithEmptyCommit.remove(id);
                 throw Errors.INVALID_TXN_STATE.exception();
             }

@@ -3,6 +3,7 @@ package io.epochlog.groups.transaction;
 import static io.epochlog.groups.transaction.Transaction.Outcome.ABORTED;
 import static io.epochlog.groups.transaction.Transaction.Outcome.COMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.metadata.PartitionId;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionCoordinatorTest {
     private static final String ID = "billing";
@@ -49,6 +51,37 @@ class TransactionCoordinatorTest {
         host.purgedIds = List.of(other);
 
         assertRefused(() -> endInVersion2(producer, COMMITTED), Errors.PRODUCER_FENCED);
+    }
+
+    /** The AddPartitionsToTxn was lost or refused. */
+    @Test
+    void acceptsAbortOfVersion1BeforeFirstTransactionOfIdentity() {
+        assertRefused(() -> endInVersion1(producer, COMMITTED), Errors.INVALID_TXN_STATE);
+        assertThat(endInVersion1(producer, ABORTED)).isEqualTo(producer);
+        host.commitChanges();
+        host.completeMarkers();
+        commitInVersion1(producer);
+
+        ProducerIdentity next = initProducer(ID, TIMEOUT_MS, null, NO_SPARE_ID);
+
+        assertThat(endInVersion1(next, ABORTED)).isEqualTo(next);
+    }
+
+    /** Its client can have missed the commit's response, and would then repeat the transaction. */
+    @Test
+    void refusesAbortOfVersion1AfterCommit() {
+        commitInVersion1(producer);
+
+        assertRefused(() -> endInVersion1(producer, ABORTED), Errors.INVALID_TXN_STATE);
+    }
+
+    /** The coordinator receives the same as above if the next transaction's AddPartitionsToTxn is lost. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void acceptsAbortOfVersion1WhoseTransactionNeverBegan() {
+        commitInVersion1(producer);
+
+        assertThatNoException().isThrownBy(() -> endInVersion1(producer, ABORTED));
     }
 
     @Test
@@ -204,6 +237,17 @@ class TransactionCoordinatorTest {
     private void beginTransaction(ProducerIdentity identity) {
         host.coordinator.addPartitions(ID, identity, List.of(PARTITION));
         host.commitChanges();
+    }
+
+    private void commitInVersion1(ProducerIdentity identity) {
+        beginTransaction(identity);
+        endInVersion1(identity, COMMITTED);
+        host.commitChanges();
+        host.completeMarkers();
+    }
+
+    private ProducerIdentity endInVersion1(ProducerIdentity identity, Transaction.Outcome outcome) {
+        return host.coordinator.endTransaction(ID, identity, outcome, false, NO_SPARE_ID);
     }
 
     private ProducerIdentity endInVersion2(ProducerIdentity identity, Transaction.Outcome outcome) {
