@@ -25,4 +25,16 @@
 
 The added options come from reading `transport.go`; none was built. Any rule that accepts this commit also accepts the late one. On Kafka and 0.4.0 both succeed.
 
+## Delaying the commit
+
+`delay-commits` of `experiments/client-workarounds` holds each such commit for 100 ms, and executes it if its connection is still open. With the real client, a packet filter delayed a commit of 200 until one of 150 was acknowledged.
+
+| One run each | Refused of 600 | Stored after a deadline | Stored after a cancelled context |
+|---|---|---|---|
+| epochlog | 56 | 150 | 150 |
+| With the delay | 0 | 150 | **200** |
+| Kafka 4.4 | 0 | **200** | **200** |
+
+The client returns from a cancelled call, but keeps waiting on its connection, so no proof of life distinguishes the abandoned commit. The group would skip 50 records, so the refusal stays.
+
 - **Tests:** `LateRequestScenarioTest.commitOfKafkaGo*`. The one for an idle connection is expected to fail.

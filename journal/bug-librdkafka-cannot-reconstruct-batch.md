@@ -19,7 +19,10 @@ retriable errors and their share, disconnects, the round trip, the batch size an
 **Why it counts as the client's.** `rd_kafka_msgset_writer_write_msgq` compares the last message ID of a rebuilt batch with the one that the client noted when it
 first sent it. Both are local, and no field of a response sets them. A broker only decides when to refuse, and a full disk must refuse. The client page lists it.
 
-**Fix.** None was tried. No wrong response of the broker is known.
+**Reproduced later, without full disks.** The case `h30` of `experiments/client-workarounds` writes to a partition with too few replicas in sync until records time out. With a backoff of 100 ms, 8 of 8 producers failed
+within seconds, on Kafka too. With all defaults, 4 of 4 failed in an outage of 345 s. By the change log of librdkafka 2.17, which corrects it, the backoff overflows at a record's 26th retry.
+That fits the hypothesis: a timeout mixes retry counts in one batch, and its oldest records become due first. Version 2.17 was not run. The settings of the first report did not fail in this case, so it may have another cause.
 
-**Test.** None. The failure is a race inside the client, so a test with real processes would fail only sometimes, and no broker behavior is known that a unit
-test or simulator scenario could assert.
+**Fix.** None; [one workaround](open-client-rows-0.5.0.md) was rejected.
+
+**Test.** `KnownClientIssuesTest.librdkafkaSurvivesTimeoutsOfRefusedRecords`, expected to fail.

@@ -1,6 +1,6 @@
 # Four group issues that stay open
 
-Each was examined again by reading; nothing was built.
+These arguments are from reading. The workarounds were [built and run](open-client-rows-0.5.0.md) later.
 
 | Row | Option | Why not | Expected failure |
 |---|---|---|---|

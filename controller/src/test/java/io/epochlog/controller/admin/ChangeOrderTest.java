@@ -15,7 +15,9 @@ import io.epochlog.runtime.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -202,6 +204,20 @@ class ChangeOrderTest {
                 leaderConnection,
                 new ControllerRequest.DeleteRecords(
                         partitionId, cluster.getPartition(partitionId).epoch(), 1));
+    }
+
+    /** The controller receives the same from another process with that address and client ID, which must learn that the topic exists. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void acceptsCreationThatItsClientRepeatsAfterLosingTheResponse() {
+        Supplier<ControllerReply> creation = () -> sendChange(
+                openConnection(),
+                new ControllerRequest.CreateTopic(
+                        cluster.createTopicId(), "events", 1, -1, List.of(), Map.of(), false));
+        ControllerReply firstReply = creation.get();
+        Objects.requireNonNull(cluster.getImage().findTopic("events"));
+
+        assertThat(creation.get()).isEqualTo(firstReply);
     }
 
     @Test

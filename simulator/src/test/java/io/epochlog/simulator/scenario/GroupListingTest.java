@@ -177,6 +177,16 @@ final class GroupListingTest {
         assertThat(listings).containsExactlyInAnyOrder("[billing]", "[]", "[]");
     }
 
+    /** Its list of brokers lacks the coordinator. */
+    @Test
+    void listingOfAnotherHostWithTheSameClientIdDoesNotCompletePartialListing() {
+        assertThat(listGroupsConcurrently("librdkafka", A, B, C)).contains("[billing]");
+        KafkaTestClient otherHost = connectClient((coordinatorId + 1) % 3, "librdkafka");
+        otherHost.address = InetAddress.ofLiteral("127.0.1.1");
+
+        assertThat(listGroupsConcurrently(List.of(otherHost))).containsExactly("NOT_COORDINATOR");
+    }
+
     /** A listing is recognized by its source address and client ID, and many processes share the default ID. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

@@ -15,6 +15,7 @@ import io.epochlog.storage.record.RetryEvidence;
 import io.epochlog.storage.snapshot.LogSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** P4: a compacted log, and every copy of it, answers a producer as the original log would. All timestamps are equal. */
 final class CompactedRetryTest {
@@ -129,6 +132,23 @@ final class CompactedRetryTest {
         log.compactLog();
         assertThat(countProducerBatches()).isEqualTo(17);
         assertMatch(createBatch(0, 39, "k39"), new BatchMatch.Stored(39, 40));
+    }
+
+    /** A producer that has ended sends the same as one whose retry is still to come. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void headersOfShortLivedProducersExpire() {
+        for (long producerId = 0; producerId < 20; producerId++) {
+            log.commitBatch(MemoryRecords.withIdempotentRecords(
+                            Compression.NONE, producerId, (short) 0, 0, log.parseRecords("a=1"))
+                    .buffer());
+        }
+        log.compactLog();
+        fixture.simulation.runForMs(TimeUnit.DAYS.toMillis(2));
+        log.commitRecords("a=2");
+        log.compactLog();
+
+        assertThat(countProducerBatches()).isEqualTo(0);
     }
 
     @Test

@@ -68,6 +68,31 @@ class KnownClientIssuesTest {
         }
     }
 
+    /** The backoff overflows at a record's 26th retry, so a batch that mixes retry counts is rebuilt only in part. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void librdkafkaSurvivesTimeoutsOfRefusedRecords() throws Exception {
+        String python = ExternalPrograms.requirePython();
+        String version = getLastLine(
+                new TestProcess(python, "-c", "import confluent_kafka; print(confluent_kafka.libversion()[0])").run());
+        assumeTrue(version.startsWith("2.14."), "the defect is not confirmed for librdkafka " + version);
+        try (Admin admin = fixture.getClients().createAdmin()) {
+            admin.createTopics(List.of(new NewTopic("refused", Map.of(0, List.of(0, 1, 2)))
+                            .configs(Map.of("min.insync.replicas", "3"))))
+                    .all()
+                    .get();
+            waitForLeaders(admin, "refused", List.of(0));
+        }
+        fixture.allowStoppedNodes();
+        fixture.getCluster().killNode(2);
+
+        String result = getLastLine(ClientProgram.createScript(python, "confluent_refused_records.py")
+                .addArguments(fixture.getBootstrapServers(), "refused")
+                .run());
+
+        assertThat(result).isEqualTo("running");
+    }
+
     /** Partition 1 moves from broker 1 to broker 0, the leader of partition 0, between two successful sends. */
     private void sendAroundLeaderChange(String topic) throws Exception {
         List<Integer> replicas = List.of(0, 1, 2);
