@@ -1,4 +1,4 @@
-"""Produces to a partition that refuses writes while records time out, and prints whether the producer survived. See KnownClientIssuesTest."""
+"""Produces to a partition that refuses writes while records time out, and prints whether the producers survived. See KnownClientIssuesTest."""
 
 import os
 import sys
@@ -7,16 +7,20 @@ import time
 from confluent_kafka import Producer
 
 bootstrap_servers, topic = sys.argv[1:]
-DURATION_S = 30
+DURATION_S = 50
 
-# A batch is retried about 45 times before its first record times out.
-producer = Producer({"bootstrap.servers": bootstrap_servers, "enable.idempotence": True, "retry.backoff.max.ms": 100, "delivery.timeout.ms": 4500})
+# A record must be retried 26 times before it times out. The longer timeouts allow that on a slow machine.
+producers = [
+    Producer({"bootstrap.servers": bootstrap_servers, "enable.idempotence": True, "retry.backoff.max.ms": 100, "delivery.timeout.ms": timeout_ms})
+    for timeout_ms in (3000, 4500, 7000, 10000, 15000)
+]
 deadline = time.monotonic() + DURATION_S
 result = "running"
 try:
     while time.monotonic() < deadline:
-        producer.produce(topic, b"value")
-        producer.poll(0)
+        for producer in producers:
+            producer.produce(topic, b"value")
+            producer.poll(0)
         time.sleep(0.02)
 except Exception as error:
     result = f"failed: {error!r}"
