@@ -1,12 +1,10 @@
 """Checks a history against the promises. The client `final` has read every topic after the last write."""
-import bisect, collections, itertools, re
+import bisect, collections, functools, itertools, re
 
 FOLLOWING_ROLES = ("member", "tail")
 MAX_STALL_SECONDS = 5
 # These wait by design, for a timer or for their own backlog.
 UNLIMITED_CLIENTS = r"protected-pausing|flood-java"
-# The manual exempts these after their coordinator's failure. That stall can outlast the following faults and phases.
-KAFKAJS_CONSUMERS = r"read-.*kafkajs"
 
 
 def group_events(events, get_key):
@@ -184,25 +182,38 @@ class Checker:
                     self.violations["P1 acknowledged or read with one replica"].append(event)
 
     def check_stalls(self):
-        exempt_clients = UNLIMITED_CLIENTS
-        for fault, stalls in self.measure_stalls().items():
-            if fault.kind == "FAULT":
-                exempt_clients = f"{UNLIMITED_CLIENTS}|{KAFKAJS_CONSUMERS}"
+        for fault, stalls in self.measure_stalls(self.find_exempt_intervals()).items():
             for client, seconds in stalls.items():
-                if seconds > MAX_STALL_SECONDS and re.fullmatch(fault.client, client) and not re.fullmatch(exempt_clients, client):
+                if seconds > MAX_STALL_SECONDS and re.fullmatch(fault.client, client) and not re.fullmatch(UNLIMITED_CLIENTS, client):
                     self.violations["P5 stall"].append(f"client={client} seconds={seconds:.1f} after [{fault.text}]")
 
-    def measure_stalls(self):
-        """Returns {fault: {client: seconds}}: the longest time from a send to its acknowledgement, or from that to a group's first read.
+    def find_exempt_intervals(self):
+        """Returns {client: [(fault, end_micros)]}: each failure of a KafkaJS group's coordinator, and the end of the last delay that belongs to it."""
+        intervals = collections.defaultdict(list)
+        for failure in self.events["COORDINATOR_FAILURE"]:
+            fault = max(fault for fault in self.events["FAULT"] if fault.micros <= failure.micros)
+            intervals[failure.client].append((fault, max((end_micros for _, end_micros in self.delays[fault, failure.client]), default=0)))
+        return intervals
+
+    def measure_stalls(self, exempt_intervals=None):
+        """Returns {fault: {client: seconds}}: the longest delay, without those that begin in one of the client's exempt_intervals."""
+        stalls = {fault: collections.Counter() for fault in sorted(self.events["FAULT"] + self.events["PHASE"])}
+        for (fault, client), delays in self.delays.items():
+            exempt_end_micros = max((end_micros for failure, end_micros in (exempt_intervals or {}).get(client, []) if failure <= fault), default=0)
+            stalls[fault][client] = max((end_micros - start_micros for start_micros, end_micros in delays if start_micros >= exempt_end_micros), default=0) / 1e6
+        return stalls
+
+    @functools.cached_property
+    def delays(self):
+        """{(fault, client): [(start_micros, end_micros)]}: the times from a send to its acknowledgement, and from that to a group's first read.
 
         A delay belongs to the latest fault or phase that began at most 1 s after the delay did. Reads of transactions count from the commit."""
         faults = sorted(self.events["FAULT"] + self.events["PHASE"])
-        fault_times, stalls = [fault.micros for fault in faults], {fault: collections.Counter() for fault in faults}
+        fault_times, delays = [fault.micros for fault in faults], collections.defaultdict(list)
 
         def record_delay(client, start_micros, end_micros):
             if index := bisect.bisect_right(fault_times, min(end_micros, start_micros + 1_000_000)):
-                fault_stalls = stalls[faults[index - 1]]
-                fault_stalls[client] = max(fault_stalls[client], (end_micros - start_micros) / 1e6)
+                delays[faults[index - 1], client].append((start_micros, end_micros))
         for record_id, ack in self.acks.items():
             record_delay(ack.client, self.sends[record_id].micros, ack.micros)
         for client, acks in group_events(sorted(self.commit_acks.values()), lambda event: event.client).items():
@@ -214,7 +225,7 @@ class Checker:
                 if read.offset > highest_offset and read.record_id in self.acks:
                     highest_offset = read.offset
                     record_delay(client, self.commit_acks.get(self.get_transaction(read.record_id), self.acks[read.record_id]).micros, read.micros)
-        return stalls
+        return delays
 
     def print_report(self):
         violations = self.find_violations()

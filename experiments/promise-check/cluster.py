@@ -135,7 +135,7 @@ class Cluster:
         self.brokers = [Node(self, index, index) for index in range(broker_count)]
         self.controllers = [Node(self, 1000 + index, 90 + index) for index in range(controller_count)]
         self.nodes = self.brokers + self.controllers
-        self.limited_clients = ".*"
+        self.limited_clients, self.kafkajs_groups = ".*", set()
         self.bootstrap_servers = ",".join(f"127.0.0.1:{node.kafka_port}" for node in self.brokers[:6])
         self.proof_directory.mkdir(mode=0o700)
         subprocess.check_call([f"{self.jdk}/bin/javac", "-nowarn", "-proc:none", "-cp", f"{self.home}/lib/*", "-d", self.build_directory, *SOURCE_DIRECTORY.glob("clients/*.java")])
@@ -193,6 +193,8 @@ class Cluster:
         process_name, texts = f"{library}-{len(self.client_processes)}", []
         for specification in specifications:
             self.record_event("CLIENT", specification["name"], specification["topics"], text=specification["role"])
+            if library == "kafkajs" and specification["role"] == "member":
+                self.kafkajs_groups.add(specification["name"])
             values = {"bootstrap.servers": self.bootstrap_servers, **({"ca_file": self.ca_file} if self.ca_file else {}), **specification}
             texts.append(";".join(f"{key}={value}" for key, value in values.items()))
         program = {"java": [f"{self.jdk}/bin/java", "-Xmx2g", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-XX:TieredStopAtLevel=1", "-XX:+PerfDisableSharedMem",
@@ -221,7 +223,15 @@ class Cluster:
         return self.random.choice([broker for broker in self.brokers if broker.process]).read_partitions()
 
     def find_coordinator(self, group):
-        return self.brokers[struct.unpack_from(">i", self.brokers[0].send_request(10, 0, struct.pack(">h", len(group)) + group.encode()), 6)[0]]
+        node_id = -1
+
+        def has_coordinator():
+            nonlocal node_id
+            response = next(broker for broker in self.brokers if broker.process).send_request(10, 0, struct.pack(">h", len(group)) + group.encode())
+            node_id, = struct.unpack_from(">i", response, 6)
+            return node_id >= 0
+        wait_until(has_coordinator, 30, f"group={group} has no coordinator")
+        return self.brokers[node_id]
 
     def wait_for_recovery(self, timeout_seconds=180):
         """Waits until every node is ready and every ISR is complete, so that the next fault stays within the fault model."""

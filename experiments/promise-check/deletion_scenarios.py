@@ -123,7 +123,7 @@ def run_undelete_records_at_lagging_leader(cluster):
     delete_half_of_records(cluster, "events", 0)
     leader = find_leader(cluster, "events", 0)
     other_servers = ",".join(f"127.0.0.1:{broker.kafka_port}" for broker in cluster.brokers if broker != leader)
-    faults.record_fault(cluster, f"isolate {leader.node_id} from the controllers")
+    faults.record_fault(cluster, f"isolate {leader.node_id} from the controllers", failed_nodes=[leader])
     isolate_from_controllers(cluster, [leader])
     result = cluster.run_command("topic", "undelete-records", "events", bootstrap_servers=other_servers)
     answers = [(list_offset(broker, "events", 0, EARLIEST_TIMESTAMP), get_fetch_error(broker, "events", 0, 0)) for broker in cluster.brokers]

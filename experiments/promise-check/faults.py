@@ -7,13 +7,17 @@ from cluster import wait_until
 TUNED_CLIENTS, NO_CLIENT = ".*tuned.*", "-"
 
 
-def record_fault(cluster, text, limited_clients=""):
+def record_fault(cluster, text, limited_clients="", failed_nodes=()):
+    """Call it before the fault. Also records each KafkaJS group whose coordinator is one of failed_nodes."""
+    groups = [group for group in cluster.kafkajs_groups if failed_nodes and cluster.find_coordinator(group) in failed_nodes]
     cluster.record_note(text, "FAULT", limited_clients)
+    for group in groups:
+        cluster.record_event("COORDINATOR_FAILURE", group)
 
 
 def kill_node(cluster, node, down_seconds=8):
     """Also saves a copy of the node's disks for restore_old_disk."""
-    record_fault(cluster, f"kill {node.node_id}")
+    record_fault(cluster, f"kill {node.node_id}", failed_nodes=[node])
     node.stop_process()
     copy_directory = cluster.directory / f"data-copy-{node.node_id}"
     if not copy_directory.exists():
@@ -23,28 +27,28 @@ def kill_node(cluster, node, down_seconds=8):
 
 
 def terminate_node(cluster, node, down_seconds=0):
-    record_fault(cluster, f"terminate {node.node_id}")
+    record_fault(cluster, f"terminate {node.node_id}", failed_nodes=[node])
     node.stop_process(signal.SIGTERM)
     time.sleep(down_seconds)
     node.start_process()
 
 
 def pause_node(cluster, node):
-    record_fault(cluster, f"pause {node.node_id}")
+    record_fault(cluster, f"pause {node.node_id}", failed_nodes=[node])
     node.process.send_signal(signal.SIGSTOP)
     time.sleep(8)
     node.process.send_signal(signal.SIGCONT)
 
 
 def isolate_from_nodes(cluster, node):
-    record_fault(cluster, f"isolate {node.node_id} from nodes")
+    record_fault(cluster, f"isolate {node.node_id} from nodes", failed_nodes=[node])
     cluster.isolate_nodes([node])
     time.sleep(8)
     cluster.isolate_nodes([])
 
 
 def isolate_from_all(cluster, node):
-    record_fault(cluster, f"isolate {node.node_id} from nodes and clients", TUNED_CLIENTS)
+    record_fault(cluster, f"isolate {node.node_id} from nodes and clients", TUNED_CLIENTS, failed_nodes=[node])
     cluster.isolate_nodes([node], includes_clients=True)
     time.sleep(8)
     cluster.isolate_nodes([])
@@ -52,7 +56,7 @@ def isolate_from_all(cluster, node):
 
 def disconnect_in_turn(cluster):
     brokers = cluster.random.sample(cluster.brokers, 4)
-    record_fault(cluster, f"disconnect {[broker.node_id for broker in brokers]} in turn")
+    record_fault(cluster, f"disconnect {[broker.node_id for broker in brokers]} in turn", failed_nodes=brokers)
     for broker in brokers:
         cluster.isolate_nodes([broker], "reject with tcp reset")
         time.sleep(cluster.random.uniform(0.3, 0.9))
@@ -61,7 +65,7 @@ def disconnect_in_turn(cluster):
 
 def pause_repeatedly(cluster, duration_seconds):
     """Each broker independently runs for up to 5 s and is paused for up to 2.2 s, as on an overloaded host."""
-    record_fault(cluster, f"pause all brokers at random for {duration_seconds} s", NO_CLIENT)
+    record_fault(cluster, f"pause all brokers at random for {duration_seconds} s", NO_CLIENT, cluster.brokers)
     end_seconds = time.monotonic() + duration_seconds
 
     def pause_broker(broker):
@@ -76,7 +80,7 @@ def pause_repeatedly(cluster, duration_seconds):
 
 def drop_responses(cluster, node):
     """The broker stores batches whose acknowledgements never arrive, so their producers retry at the next leader."""
-    record_fault(cluster, f"drop responses of {node.node_id}, then kill it")
+    record_fault(cluster, f"drop responses of {node.node_id}, then kill it", failed_nodes=[node])
     cluster.install_rules([f"tcp sport {node.kafka_port} meta length > 70 drop"])
     time.sleep(1)
     node.stop_process()
@@ -87,7 +91,7 @@ def drop_responses(cluster, node):
 
 
 def restart_with_changes(cluster, node, description, change_files):
-    record_fault(cluster, f"kill {node.node_id}, {description}")
+    record_fault(cluster, f"kill {node.node_id}, {description}", failed_nodes=[node])
     node.stop_process()
     change_files()
     time.sleep(3)
@@ -131,7 +135,7 @@ def pause_bucket(cluster):
 
 def reboot_all_nodes(cluster, old_broker=None):
     """Deleted proofs make the restart count as a reboot. Unsynced writes survive, unlike in a power loss."""
-    record_fault(cluster, "reboot all nodes" + (f", {old_broker.node_id} on old disks" if old_broker else ""), NO_CLIENT)
+    record_fault(cluster, "reboot all nodes" + (f", {old_broker.node_id} on old disks" if old_broker else ""), NO_CLIENT, cluster.brokers)
     for node in cluster.nodes:
         node.stop_process()
         shutil.rmtree(node.proof_directory, ignore_errors=True)
@@ -145,7 +149,7 @@ def reboot_all_nodes(cluster, old_broker=None):
 def leave_one_replica(cluster):
     """Pauses one of three brokers and kills another."""
     paused_broker, killed_broker = cluster.random.sample(cluster.brokers, 2)
-    record_fault(cluster, f"pause {paused_broker.node_id} and kill {killed_broker.node_id}", NO_CLIENT)
+    record_fault(cluster, f"pause {paused_broker.node_id} and kill {killed_broker.node_id}", NO_CLIENT, [paused_broker, killed_broker])
     paused_broker.process.send_signal(signal.SIGSTOP)
     killed_broker.stop_process()
     time.sleep(0.1)
@@ -193,7 +197,8 @@ def move_leadership_rapidly(cluster, topic, is_killing):
     The leaders are killed, which needs six replicas, or each loses its connections to other nodes until the next one leads. Returns the times of the changes."""
     state = cluster.read_partitions()[topic, 0]
     observer = next((broker for broker in cluster.brokers if broker.node_id not in state.replicas))
-    record_fault(cluster, f"{'kill' if is_killing else 'disconnect'} four successive leaders of {topic}-0", f"write-{topic}[0-9]-java" if is_killing else "")
+    record_fault(cluster, f"{'kill' if is_killing else 'disconnect'} four successive leaders of {topic}-0", f"write-{topic}[0-9]-java" if is_killing else "",
+                 [cluster.brokers[node_id] for node_id in state.replicas])
     change_times, killed_brokers = [], []
     for _ in range(4):
         leader, previous_epoch = cluster.brokers[state.leader], state.epoch
@@ -222,7 +227,7 @@ def move_leadership_rapidly(cluster, topic, is_killing):
 
 def crash_during_truncation(cluster, broker):
     """Lets an isolated leader append uncommitted batches. Then delays each of its writes and syncs by 300 ms, and kills it up to 400 ms after its first truncation."""
-    record_fault(cluster, f"isolate {broker.node_id}, kill it during a truncation")
+    record_fault(cluster, f"isolate {broker.node_id}, kill it during a truncation", failed_nodes=[broker])
     truncation_count = broker.read_metric("truncations_total")
     cluster.isolate_nodes([broker])
     time.sleep(3)

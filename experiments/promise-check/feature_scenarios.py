@@ -156,7 +156,7 @@ def run_kafkajs_failover_on_kafka(cluster):
     groups = start_kafkajs_groups(cluster)
     broker = cluster.find_coordinator("read-default0-kafkajs")
     record_coordinated_groups(cluster, broker, groups)
-    faults.record_fault(cluster, f"kill {broker.node_id}", faults.NO_CLIENT)
+    faults.record_fault(cluster, f"kill {broker.node_id}", faults.NO_CLIENT, [broker])
     broker.stop_process()
     time.sleep(90)
     finish_history(cluster, is_epochlog=False)

@@ -14,6 +14,7 @@
 | FAULT, PHASE, NOTE         |              | load average   | description         |
 
 The client of a FAULT or PHASE is a pattern for the clients whose stalls P5 limits.
+A COORDINATOR_FAILURE names a KafkaJS group whose coordinator fails in the preceding FAULT.
 """
 import collections, gc, sys
 

@@ -100,7 +100,7 @@ def run_recreated_topic(cluster):
 
 def start_restored_copy(cluster, copy):
     """Backs up the brokers and restores them as `copy`, which reaches the bucket but no node of `cluster`."""
-    faults.record_fault(cluster, "stop all brokers for a backup", faults.NO_CLIENT)
+    faults.record_fault(cluster, "stop all brokers for a backup", faults.NO_CLIENT, cluster.brokers)
     for broker in cluster.brokers:
         broker.stop_process(signal.SIGTERM)
     for broker, copied_broker in zip(cluster.brokers, copy.brokers):

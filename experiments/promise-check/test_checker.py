@@ -5,6 +5,32 @@ sys.dont_write_bytecode = True
 from checker import Checker
 from history import Event, HistoryReader
 
+
+def find_kafkajs_stalls(coordinator_failure_seconds, read_seconds_by_ack):
+    """Faults begin at 10, 30 and 70 s. read_seconds_by_ack maps the time of each acknowledgement to that of its read. Returns the faults with a violation."""
+    events = collections.defaultdict(list)
+
+    def add_event(kind, seconds, client, offset=-1, text="k -"):
+        events[kind].append(Event(seconds * 1_000_000, kind, client, "plain", 0, offset, f"write.{offset}", 0, text))
+    add_event("CLIENT", 0, "read-kafkajs", text="member")
+    for seconds in (10, 30, 70):
+        add_event("FAULT", seconds, ".*", text=str(seconds))
+    for seconds in coordinator_failure_seconds:
+        add_event("COORDINATOR_FAILURE", seconds, "read-kafkajs")
+    for offset, (ack_seconds, read_seconds) in enumerate(read_seconds_by_ack.items()):
+        add_event("SEND", ack_seconds, "write", offset)
+        add_event("ACK", ack_seconds, "write", offset)
+        add_event("READ", read_seconds, "read-kafkajs", offset)
+    checker = Checker(events)
+    checker.check_stalls()
+    return [int(violation.split("[")[1][:-1]) for violation in checker.violations["P5 stall"]]
+
+
+assert find_kafkajs_stalls([], {11: 17}) == [10], "a stall after another node's fault is exempt"
+assert find_kafkajs_stalls([30], {11: 17, 31: 65}) == [10], "a stall before the coordinator's failure is exempt"
+assert find_kafkajs_stalls([10], {11: 45, 31: 45, 71: 72}) == [], "a stall that outlasts the next fault is not exempt"
+assert find_kafkajs_stalls([10], {11: 45, 31: 45, 50: 56, 71: 77}) == [30, 70], "a stall after the consumer has resumed is exempt"
+
 original_events = HistoryReader(pathlib.Path(sys.argv[1])).read_new_events()
 original = Checker(original_events)
 assert not original.find_violations(), "the original history has a violation"
