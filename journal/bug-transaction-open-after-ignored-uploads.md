@@ -15,8 +15,10 @@ The choice now also counts as a restore if it confirms a leader that a recovery 
 
 **Cost.** None measured.
 
-**Seeds.** Of 3,000 new restore seeds, five failed, each also without these changes. One is [an open bug](bug-restore-starts-at-highest-local-start.md). In 91201026, uploads stop at a lost object.
+**Seeds.** Of 3,000 new restore seeds, five failed, each also without these changes. One is [an open bug](bug-restore-starts-at-highest-local-start.md). In 91201026, uploads stopped at a lost object; it passes with the later fixes of uploads.
 91201425, 91301044 and 91301414 upload several gaps in tiny objects, and pass if the check's timeout is tripled; that timeout is unchanged.
+Of 1,000 further seeds with those later fixes, 91400926 failed. A backup has an open transaction from an installed state, and after its restore InitProducerId times out.
+The seed passes if `cluster claim-bucket` follows that restore, so presumably the outcome stays unknown while the pointer is limited.
 
 **A wrong guess.** Seed 1100001092 was taken for the same bug. There the forced leader of an offsets partition was dead before its epoch started, and all logs counted as lost. That needs a second forced election,
 which the simulated operator never requested. With that case added to `OfflinePartitionOperator`, the seed passes at 791eaec7.
