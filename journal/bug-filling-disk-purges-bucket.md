@@ -16,6 +16,7 @@ The list names the holders, and not the others, so that a deletion that is newer
 **Attempts and remainder.** Sparing every uploaded range was rejected, because a disk would then stay full until its local retention ends. A disk that holds some of the hidden records
 still causes the purge of the older ones in the bucket, and of the whole of a hidden topic. Dropping the local copies instead was not built: it needs uploads and drops of hidden topics.
 
-**The estimate was too high for shards and hidden records.** An independent tester, a model, lost 10 younger deleted topics where the oldest deletion sufficed (`purge-takes-all-topics-with-shards`): each shard compared its own logs with the whole disk's shortage, and hidden records counted as nothing.
-A shard now counts its part of the shortage, and a log with hidden records counts whole. Both can only underestimate what is too small, and the purge then doubles from one topic, as in 0.4.0. Summing across shards would be exact, but needs their threads to exchange sizes for each deletion.
-Tests: `DiskStallsTest.shardCountsOnlyItsPartOfShortage` and `hiddenRecordsThatEndShortageSpareYoungerDeletedTopics`.
+**The estimate omitted hidden records.** An independent tester, a model, lost 10 younger deleted topics where two older DeleteRecords sufficed (`purge-takes-all-topics-with-shards --records`).
+A log with hidden records now counts whole, as the oldest deletion. That can only slow the purge, which then doubles from one topic, as in 0.4.0. Test: `DiskStallsTest.hiddenRecordsThatEndShortageSpareYoungerDeletedTopics`.
+
+**Wrong guess.** The same script also failed with two shards, and we divided the shortage by the shard count. The next tester showed that the script had miscounted: each shard has its own reserve, and `FileDisk` already divides the free space. That change was undone.

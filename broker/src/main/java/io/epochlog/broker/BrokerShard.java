@@ -55,8 +55,7 @@ final class BrokerShard {
         this.runtime = runtime;
         this.controller = controller;
         this.store = store;
-        hiddenData = new HiddenDataReporter(
-                runtime.loop(), controller, store, settings.profile().shardCount());
+        hiddenData = new HiddenDataReporter(runtime.loop(), controller, store);
         // The first listener, so that the store accepts an operation of a new version before any other listener starts
         // one.
         controller.addMetadataListener(

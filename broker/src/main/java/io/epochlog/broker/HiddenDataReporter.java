@@ -21,12 +21,10 @@ final class HiddenDataReporter {
     private final EventLoop loop;
     private final ControllerChannel controller;
     private final LogStore store;
-    private final int shardCount;
     private HiddenDataReport report = HiddenDataReport.NONE;
     private long nextScanMs;
 
-    HiddenDataReporter(EventLoop loop, ControllerChannel controller, LogStore store, int shardCount) {
-        this.shardCount = shardCount;
+    HiddenDataReporter(EventLoop loop, ControllerChannel controller, LogStore store) {
         this.loop = loop;
         this.controller = controller;
         this.store = store;
@@ -48,8 +46,8 @@ final class HiddenDataReporter {
     }
 
     /**
-     * Errs towards a low index, which only slows the purge: all shards may share this disk, and hidden records may be their whole log
-     * and the oldest deletion. Never passes a deletion that the image lacks, since the size of that topic is not counted.
+     * Errs towards a low index, which only slows the purge: hidden records may be their whole log, and the oldest deletion.
+     * Never passes a deletion that the image lacks, since the size of that topic is not counted.
      */
     private long findSufficientDeletionIndex() {
         MetadataImage image = controller.getImage();
@@ -68,7 +66,7 @@ final class HiddenDataReporter {
                         Long::sum);
             }
         }
-        long shortageBytes = store.getSpaceShortageBytes(shardCount);
+        long shortageBytes = store.getSpaceShortageBytes();
         for (Map.Entry<Long, Long> entry : bytesByDeletionIndex.entrySet()) {
             shortageBytes -= entry.getValue();
             if (shortageBytes <= 0) {

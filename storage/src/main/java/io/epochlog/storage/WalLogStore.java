@@ -390,8 +390,8 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
-    public long getSpaceShortageBytes(int storeCount) {
-        return diskSpace.getShortageBytes(storeCount);
+    public long getSpaceShortageBytes() {
+        return diskSpace.getShortageBytes();
     }
 
     @Override

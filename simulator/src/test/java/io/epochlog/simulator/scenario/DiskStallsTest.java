@@ -222,24 +222,6 @@ final class DiskStallsTest {
         assertThat(scenario.getImage().listHiddenTopics()).hasSizeGreaterThan(10);
     }
 
-    /** The first topic has two thirds of the shortage, which suffices if another shard on the same disk has as much. */
-    @Test
-    void shardCountsOnlyItsPartOfShortage() {
-        ClusterScenario scenario =
-                new ClusterScenario(1, 2, 3, List.of(List.of(A, B, C)), NodeSettings.FIXED_LEADERS, Map.of());
-        long reserveBytes = StorageSettings.TINY.diskReserveBytes();
-        Topic firstTopic = createTopicWithRecords(scenario, reserveBytes);
-        deleteTopic(scenario, firstTopic);
-        deleteEmptyTopics(scenario);
-        scenario.getNode(A).listDisks().forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes / 2));
-        scenario.cluster.createTopic("written", 32, Map.of());
-
-        scenario.simulation.runUntil(() -> scenario.getImage().findTopic(firstTopic.id()) == null, 60_000);
-
-        assertThat(scenario.getImage().findTopic(firstTopic.id())).isNull();
-        assertThat(scenario.getImage().listHiddenTopics()).hasSize(20);
-    }
-
     /** The request timeout of the files in {@code config/clients} is 1,200 ms. */
     @Test
     void metadataForAbsentTopicMeetsClientTimeoutWhileControllerDisksStall() {
@@ -274,12 +256,8 @@ final class DiskStallsTest {
     }
 
     private static Topic createLargeTopic(ClusterScenario scenario) {
-        return createTopicWithRecords(scenario, 4 * StorageSettings.TINY.diskReserveBytes());
-    }
-
-    private static Topic createTopicWithRecords(ClusterScenario scenario, long sizeBytes) {
         Topic largeTopic = scenario.cluster.createTopic("large", 1, Map.of());
-        produceBytes(scenario, largeTopic, sizeBytes);
+        produceBytes(scenario, largeTopic, 4 * StorageSettings.TINY.diskReserveBytes());
         return largeTopic;
     }
 

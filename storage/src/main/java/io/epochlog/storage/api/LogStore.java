@@ -94,11 +94,8 @@ public interface LogStore {
     /** Returns whether the disk is full, or soon will be. While it is, calls renew the measurement. */
     boolean isSpaceLow();
 
-    /**
-     * Returns how many more bytes each of {@code storeCount} stores on this disk must free to end {@link #isSpaceLow}, after the removal
-     * of its deleted logs, unless inodes are short too.
-     */
-    long getSpaceShortageBytes(int storeCount);
+    /** Returns how many more free bytes would end {@link #isSpaceLow} after the removal of deleted logs, unless inodes are short too. */
+    long getSpaceShortageBytes();
 
     /** Returns the free space after the last write. */
     long getUsableDiskBytes();

@@ -91,9 +91,9 @@ public final class DiskSpaceMonitor {
         return low;
     }
 
-    /** See {@link io.epochlog.storage.api.LogStore#getSpaceShortageBytes}. */
-    public long getShortageBytes(int storeCount) {
-        return Math.max(0, (2 * reserveBytes - usableBytes) / storeCount - (deletedBytes - measuredRemovedBytes));
+    /** Returns the bytes that will still be missing once the files of the deleted logs are removed. */
+    public long getShortageBytes() {
+        return Math.max(0, 2 * reserveBytes - usableBytes - (deletedBytes - measuredRemovedBytes));
     }
 
     /** Requests the cleanup that removes the files of a deleted log with {@code sizeBytes}. */
