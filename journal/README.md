@@ -118,6 +118,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Scale and failover figures of builds before 0.4.0](scale-before-0.4.0.md)
 - [Security](security.md)
 - [Seed campaigns during the work on 0.4.0](seed-campaigns-0.4.0.md)
+- [The last seed campaigns of 0.5.0](seed-campaigns-0.5.0-final.md)
 - [20,000 seeds after the fixes of stalls and access](seed-campaigns-0.5.0-stalls.md)
 - [The server's threads, sockets and JVM options](server-runtime.md)
 - [Topic settings, defaults and protected groups](settings-and-protection.md)
@@ -147,7 +148,9 @@ Each entry describes the code at the time that it was written. The manual in `do
 
 - [A batch was acknowledged with fewer copies than min.insync.replicas](bug-acknowledged-below-min-in-sync.md)
 - [librdkafka reported delivered records with offset -1 (L3, T1)](bug-acknowledgement-without-offset.md)
+- [After a recovery, a partition on a newly added store stayed offline (open)](bug-added-store-reports-lost-log.md)
 - [One admin client conflicted with itself](bug-admin-client-conflicts-with-itself.md)
+- [The offset gap of adopted uploads counts as records (open)](bug-adopted-gap-counts-as-records.md)
 - [Alerts missed what a restarted process had counted](bug-alert-after-restart.md)
 - [A classic group refused a supported assignor after a failover](bug-assignor-refused-after-failover.md)
 - [kafka-python's admin client failed on omitted authorized operations](bug-authorized-operations-omitted.md)
@@ -163,6 +166,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A cached partition starved during another's replay](bug-cached-partition-starved.md)
 - [Cancelling a move after a recovery lowered the replication factor](bug-cancellation-after-recovery.md)
 - [Failed certificate logins were not counted, and were logged every second](bug-certificate-failures-uncounted.md)
+- [The simulator compared compacted replicas at different log ends](bug-checker-compares-different-log-ends.md)
 - [One bad block or inode stopped all checkpoints](bug-checkpoints-stuck-on-bad-block.md)
 - [A large classic group was admitted, and then never worked](bug-classic-group-admitted-beyond-limits.md)
 - [A clean restart on other hosts kept partitions offline](bug-clean-restart-on-other-hosts.md)
@@ -229,6 +233,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Eviction hung kafka-python, and a full broker still refused clients](bug-eviction-hangs-and-omits-clients.md)
 - [An exited consumer delayed all reads of the bucket on its shard](bug-exited-consumer-delays-bucket-reads.md)
 - [Compressed batches and abandoned lookups cost a broker its leaderships](bug-expensive-requests.md)
+- [Clients of an expired authority were served in three layouts of the CA file](bug-expired-authority-matched-by-name.md)
 - [A damaged batch that had already expired blocked consumers](bug-expired-damaged-batch.md)
 - [Expired records returned after a failover](bug-expired-records-return.md)
 - [A DeleteRecords that failed left a transaction unable to commit (partly open)](bug-failed-deletion-aborts-transaction.md)
@@ -240,6 +245,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`finalize-upgrade` reported a version that it had not set](bug-finalization-reports-wrong-version.md)
 - [Nodes used only the first address of a host name](bug-first-address-only.md)
 - [A recovery could undo a change that the first members had acknowledged](bug-first-majority.md)
+- [First members took the offset memory past its limit](bug-first-members-exceed-offset-memory.md)
 - [A controller with a later snapshot crashed a restored leader](bug-follower-ahead-of-restored-leader.md)
 - [Followers dropped the last copy of records that a forced leader never had](bug-follower-drops-unchecked-records.md)
 - [A follower with a round trip of 800 ms never connected](bug-follower-handshake-timeout.md)
@@ -313,18 +319,21 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The launcher ignored continued lines](bug-launcher-ignores-continued-lines.md)
 - [A leader that could not commit was not replaced](bug-leader-that-cannot-commit.md)
 - [A leave that is lost in a failover stalls partitions (open)](bug-leave-lost-in-failover.md)
+- [librdkafka's abort is fatal if its transaction never began (reduced, still open)](bug-librdkafka-abort-is-fatal.md)
 - [A librdkafka admin client crashes or keeps failing after a coordinator move](bug-librdkafka-admin-after-coordinator-move.md)
 - [An idempotent librdkafka producer stops with a fatal error while disks are full (open)](bug-librdkafka-cannot-reconstruct-batch.md)
 - [librdkafka's transactional producers hung after a topic's deletion](bug-librdkafka-hangs-after-topic-deletion.md)
 - [librdkafka's `send_offsets_to_transaction` hung at a restarted broker](bug-librdkafka-hangs-at-restarted-coordinator.md)
 - [librdkafka ignored its committed offset, or stopped asking for offsets](bug-librdkafka-ignores-offset-after-assignment-change.md)
 - [A librdkafka consumer never read its partitions after a coordinator move](bug-librdkafka-offset-fetch-not-retried.md)
+- [A librdkafka producer stayed at a former leader](bug-librdkafka-stays-at-former-leader.md)
 - [librdkafka waits at a former coordinator that reaches no other broker](bug-librdkafka-waits-at-former-coordinator.md)
 - [A listing of under 2 s missed groups during rapid leader changes](bug-listing-misses-unloaded-partition.md)
 - [`log dump` refused a read-only mount, or a copy without `.lock`](bug-log-dump-needs-writable-lock.md)
 - [A follower deleted records that it had to quarantine](bug-log-start-before-quarantine.md)
 - [One Fetch or Produce request ended a broker](bug-long-topic-name.md)
 - [A lookup by time skipped correct records after clocks jumped back](bug-lookup-skips-records-after-clock-jump.md)
+- [A lost object stopped uploads after a restore](bug-lost-dropped-object-stops-uploads.md)
 - [A recovery lost a forced election, and elected its leader without an offset gap](bug-lost-forced-election.md)
 - [A pruned or lost lineage gave a wrong truncation or divergence](bug-lost-lineage.md)
 - [A partition that a recovery lost blocked its transactional ID](bug-lost-partition-blocks-transactional-id.md)
@@ -349,6 +358,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Moves neither ended nor cancelled while an original replica's broker was down](bug-move-waits-for-failed-broker.md)
 - [Reassignments ignored the replica limit](bug-moves-above-replica-limit.md)
 - [No new broker could join after a recovery](bug-new-broker-after-recovery.md)
+- [A new broker reports logs as lost that it never had](bug-new-broker-flags-its-logs.md)
 - [The retry of a large batch failed if it was deleted before its checkpoint](bug-no-digest-before-extent-move.md)
 - [Damage in one expired batch stopped another producer](bug-no-digest-from-damaged-chunk.md)
 - [Refusals of TxnOffsetCommit were fatal to a Java producer](bug-offset-commit-refusals-fatal-to-java.md)
@@ -362,10 +372,12 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A reassignment throttled an original replica](bug-original-replica-throttled.md)
 - [Slow disks failed brokers and shrank ISRs](bug-overloaded-slow-disks.md)
 - [A partly stored retry was acknowledged at wrong offsets (D6)](bug-partial-retry-at-wrong-offsets.md)
+- [A compaction pass completed after its log had adopted a lower point](bug-pass-completes-after-point-decreases.md)
 - [A position in a deleted topic survived a migration or a custom assignor's rebalance](bug-position-retained-through-migration.md)
 - [`topic alter` deleted dropped records without asking](bug-preview-misses-dropped-records.md)
 - [`produce` expired its own backlog](bug-produce-expires-backlog.md)
 - [kafka-ts stored the first record of a cluster twice](bug-producer-id-zero.md)
+- [A consumer with a pruned epoch was rewound to the unsettled end of a backup](bug-pruned-epoch-taken-for-abandoned.md)
 - [A delayed purge behind another request skipped its wait](bug-purge-behind-metadata.md)
 - [A purge could hide a forced election from a transaction's commit](bug-purge-hides-forced-election.md)
 - [A returning follower copied deleted records to quarantine](bug-quarantine-after-deletion.md)
@@ -390,6 +402,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A recovery dropped a forced election that its controller still had](bug-recovery-drops-forced-election.md)
 - [A recovery election excluded the only log with acknowledged records](bug-recovery-excluded-newest-log.md)
 - [A recovery adopted old metadata, and empty nodes formed a new cluster](bug-recovery-from-lost-brokers.md)
+- [Intact volumes elect no leader after a recovery on empty mount points](bug-recovery-on-unmounted-directories.md)
 - [A recovery replaced acknowledged records by abandoned uploads](bug-recovery-replaces-records-by-abandoned-uploads.md)
 - [A recovery elected a broker with an old disk](bug-recovery-trusts-old-disk.md)
 - [A recreated topic inherited a committed offset](bug-recreated-topic-inherits-commit.md)
@@ -404,6 +417,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A protected group released records that another group kept (W6)](bug-release-despite-other-group.md)
 - [A broker that was removed during its registration neither served nor stopped](bug-removed-during-registration.md)
 - [A renumbered retry was stored twice (D1, D2, D3)](bug-renumbered-retry-stored-twice.md)
+- [A repeated admin call reports its own change as a conflict (open)](bug-repeated-admin-call-conflicts-with-itself.md)
 - [A repeated commit dropped the epoch, so a consumer missed a divergence](bug-repeated-commit-drops-epoch.md)
 - [A repeated `quarantine restore` reverted keys of a compacted topic](bug-repeated-restore-reverts-keys.md)
 - [Brokers never learned a replaced controller's address](bug-replaced-controller-address.md)
@@ -411,6 +425,8 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A replacement's registration passed for the fencing of a running ISR](bug-replacement-fenced-running-isr.md)
 - [A replacement's registration let the old leader state an old high watermark](bug-replacement-registration.md)
 - [An acknowledged change was executed again, after a later one](bug-replayed-change.md)
+- [One user locked out the others after a failover, or with idle connections](bug-reserve-ends-at-failover.md)
+- [A reset truncated a response, and the KafkaJS application crashed](bug-reset-truncates-response.md)
 - [A restarted broker with several shards was marked slow](bug-restarted-broker-marked-slow.md)
 - [`quarantine restore` succeeded before the records were quarantined](bug-restore-before-truncation.md)
 - [A restore changed the end of the backup, and consumers were told too late (partly open)](bug-restore-changes-end-of-backup.md)
@@ -424,6 +440,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`quarantine restore` overwrote a key that was updated while it ran](bug-restore-overwrites-concurrent-update.md)
 - [A restored cluster used offsets again](bug-restore-reuses-offsets.md)
 - [`quarantine restore` skipped a committed transaction whose marker followed the election](bug-restore-skips-committed-transaction.md)
+- [A restore gives up records that only some replicas had not dropped (open)](bug-restore-starts-at-highest-local-start.md)
 - [A broker that was restored to before a move between shards kept a partition offline](bug-restored-broker-before-shard-move.md)
 - [Restored controllers acted](bug-restored-controllers-act.md)
 - [A replica with a damaged, restored extent joined the ISR](bug-restored-extent-unverified.md)
@@ -464,6 +481,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A deferred revocation fenced a slow KIP-848 member](bug-slow-member-fenced-by-deferred-revocation.md)
 - [Slow readers of large batches delayed fast ones](bug-slow-readers-delay-fast-ones.md)
 - [A slow replay downloaded each record five times](bug-slow-replay-downloads-repeatedly.md)
+- [Slow syncs on all controllers prevented an election](bug-slow-syncs-prevent-election.md)
 - [Small deleted topics delayed the purge of a large one](bug-small-deleted-topics-delay-purge.md)
 - [After a pause, a TLS broker leaked connections and spun](bug-spin-after-pause.md)
 - [A stale extent replaced new batches after a restore](bug-stale-extent-after-restore.md)
@@ -477,6 +495,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A static member that missed a rebalance kept its position in a deleted topic](bug-static-member-misses-rebalance-after-recreation.md)
 - [Disks that their proof files showed to be old were elected](bug-store-behind-proof-elected.md)
 - [Kafka Streams charged records twice after a restore](bug-streams-state-outlives-restore.md)
+- [`kcat -o -N` is refused in the gap of a recovery (open)](bug-tail-seek-refused-in-restore-gap.md)
 - [Lookups by time in hundreds of partitions always failed](bug-time-lookup-in-bucket-times-out.md)
 - [A lookup by time of a local record needed the bucket](bug-time-lookup-of-local-record-needs-bucket.md)
 - [A lookup by time on a hung disk stalled a consumer for 30 s](bug-time-lookup-on-hung-disk.md)
@@ -515,6 +534,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Small frames with thousands of entries stalled a broker](bug-unweighed-small-frames.md)
 - [Each upload copied its batches on the state thread](bug-upload-copies-whole-object.md)
 - [A transaction whose first record was deleted did not follow its uploaded commit](bug-uploaded-commit-after-deleted-first-record.md)
+- [Replicas disagreed on a transaction's outcome after a forced election](bug-uploaded-state-omits-transactions.md)
 - [Valid records were refused in a new producer epoch (N7)](bug-valid-records-refused-in-new-epoch.md)
 - [`cluster verify` called an empty replica identical](bug-verify-ignores-lagging-replica.md)
 - [`cluster verify` compared caches instead of files](bug-verify-read-the-cache.md)

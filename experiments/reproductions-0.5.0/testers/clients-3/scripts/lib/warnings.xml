@@ -1,0 +1,1 @@
+<configuration><appender name="OUTPUT" class="ch.qos.logback.core.ConsoleAppender"><encoder><pattern>%d{HH:mm:ss.SSS} LOG %level %logger{0} %msg%n</pattern></encoder></appender><root level="WARN"><appender-ref ref="OUTPUT"/></root></configuration>
