@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One registration of a broker (R2). Incarnation numbers are positive and increase with each registration.
  *
- * @param invalid marks an ISR member that may have left the ISR in metadata that was rolled back (R16). It equals no broker's
+ * @param invalid marks an ISR member that may have left the ISR in metadata that was rolled back (R16), or that lacks a forced leader's compacted range (R4). It equals no broker's
  *     identity, so it is dead, and it is never proven
  */
 public record BrokerIncarnation(

@@ -170,6 +170,12 @@ public record PartitionState(
         return isr.stream().anyMatch(BrokerIncarnation::mayBeOutdated);
     }
 
+    /** Returns whether the broker is in the recorded ISR, in whatever incarnation, and that entry is not outdated. */
+    public boolean hasValidMember(int brokerId) {
+        BrokerIncarnation member = findIsrMember(brokerId);
+        return member != null && !member.mayBeOutdated();
+    }
+
     /** R16: returns whether epochs can have started that this state lacks. That ends with the next StartEpoch. */
     public boolean isIsrUnknown() {
         return isr.stream().allMatch(BrokerIncarnation::mayBeOutdated);

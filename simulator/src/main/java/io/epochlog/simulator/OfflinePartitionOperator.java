@@ -61,7 +61,7 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                         == state.isr().size();
     }
 
-    /** R4: returns whether the last leader has lost its log while the most complete replica was copying its compacted range. */
+    /** R4: returns whether each valid member has lost its log while the most complete replica was copying its compacted range. */
     private static boolean isPrefixSourceLost(
             PartitionId partitionId, PartitionState state, List<SimulatedBroker> brokers) {
         List<PartitionLog> logs = listLogs(partitionId, brokers);
@@ -74,9 +74,10 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                 && compaction.baseEpoch() < state.lastForcedEpoch()
                 && highestLog.getEndPosition().epoch() >= state.lastForcedEpoch()
                 && brokers.stream()
-                        .anyMatch(broker ->
-                                broker.getBrokerId() == state.isr().getFirst().brokerId()
-                                        && broker.node().getController().isLogLost(partitionId));
+                        .filter(broker -> state.isIsrUnknown()
+                                ? broker.getBrokerId() == state.isr().getFirst().brokerId()
+                                : state.hasValidMember(broker.getBrokerId()))
+                        .allMatch(broker -> broker.node().getController().isLogLost(partitionId));
     }
 
     private void forceElection(PartitionId partitionId, int senderId) {

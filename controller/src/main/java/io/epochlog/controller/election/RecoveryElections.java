@@ -98,7 +98,7 @@ public final class RecoveryElections {
                         proposal.logLost(),
                         incomplete,
                         proposal.continuous(),
-                        proposal.copyingPrefix() && !isFirstMember(partition, sender)));
+                        proposal.copyingPrefix() && !hasWholePrefix(partition, sender, proposal.logLost())));
 
         List<Report> validReports = listValidReports(batch.getImage(), partitionId, partition);
         if (UnconfirmedBrokers.listAwaitedReplicas(batch.getState(), partitionId)
@@ -120,14 +120,15 @@ public final class RecoveryElections {
                     .filter(report ->
                             !report.incomplete() || isEvidence(batch.getState(), partitionId, partition, report))
                     .toList();
-            if (isPrefixSourceLost(batch, partitionId, candidates)) {
+            List<Report> wholeCandidates = excludePrefixCopies(batch, partitionId, candidates);
+            if (wholeCandidates.isEmpty()) {
                 logLostPrefixSource(partitionId, partition);
                 return;
             }
             completeElection(
                     batch,
                     partitionId,
-                    selectHighest(batch, partition, excludePrefixCopies(batch, partitionId, candidates)),
+                    selectHighest(batch, partition, wholeCandidates),
                     selectKind(batch.getState(), partitionId, partition, validReports));
         }
     }
@@ -250,38 +251,46 @@ public final class RecoveryElections {
                         >= partition.getCombinedReplicas().size() - 1;
     }
 
-    /** The last leader is first in the ISR. Its compacted range is the source, also if a restart has lost its base epoch. */
-    private static boolean isFirstMember(PartitionState partition, BrokerIncarnation sender) {
-        return !partition.isr().isEmpty() && partition.isr().getFirst().brokerId() == sender.brokerId();
+    /**
+     * R4: a valid member is the forced leader or has completed its copy, also if a restart has lost its base epoch. Of an unknown ISR, that
+     * is certain only for the last leader, which is first.
+     */
+    private static boolean hasWholePrefix(PartitionState partition, BrokerIncarnation sender, boolean logLost) {
+        return !logLost
+                && (partition.isIsrUnknown()
+                        ? partition.isr().stream().limit(1).anyMatch(member -> member.brokerId() == sender.brokerId())
+                        : partition.hasValidMember(sender.brokerId()));
     }
 
-    /** R4: a partly copied compacted range yields to a whole one at the highest position, or in a proven member of the forced history. */
+    /**
+     * R4: once a replica copies a forced leader's compacted range, returns only the reports with that whole range, which may be none. The
+     * copying replica is no valid member, so its longer log is irrelevant beside a credible one of a known ISR.
+     */
     private static List<Report> excludePrefixCopies(
             WriteBatch batch, PartitionId partitionId, List<Report> candidates) {
         if (candidates.stream().noneMatch(Report::copyingPrefix)) {
             return candidates;
         }
         PartitionState partition = batch.getPartition(partitionId);
-        LogPosition highest =
-                Collections.max(candidates.stream().map(Report::position).toList());
         List<Report> wholeReports = candidates.stream()
-                .filter(report -> !report.copyingPrefix() && report.position().epoch() >= partition.lastForcedEpoch())
-                .filter(report -> report.position().equals(highest)
-                        || Credibility.isProven(
+                .filter(report -> !report.copyingPrefix()
+                        && (report.position().epoch() >= partition.lastForcedEpoch()
+                                || hasWholePrefix(partition, report.sender(), report.logLost())))
+                .toList();
+        if (!partition.isIsrUnknown()
+                && wholeReports.stream()
+                        .anyMatch(report -> Credibility.isCredible(
                                 batch.getState(),
                                 partitionId,
                                 partition,
-                                report.sender().brokerId()))
+                                report.sender().brokerId()))) {
+            return wholeReports;
+        }
+        LogPosition highest =
+                Collections.max(candidates.stream().map(Report::position).toList());
+        return wholeReports.stream()
+                .filter(report -> report.position().equals(highest))
                 .toList();
-        return wholeReports.isEmpty() ? candidates : wholeReports;
-    }
-
-    /** R4: returns whether only a partly copied compacted range could win, and the last leader has not reported an intact log. */
-    private static boolean isPrefixSourceLost(WriteBatch batch, PartitionId partitionId, List<Report> candidates) {
-        PartitionState partition = batch.getPartition(partitionId);
-        return excludePrefixCopies(batch, partitionId, candidates).stream().anyMatch(Report::copyingPrefix)
-                && candidates.stream()
-                        .noneMatch(report -> isFirstMember(partition, report.sender()) && !report.logLost());
     }
 
     /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
@@ -366,7 +375,10 @@ public final class RecoveryElections {
         requireAllReportsIfIsrIsUnknown(batch.getState(), partition, validReports);
         boolean requiresNoInSyncReplica =
                 request.brokerId() == ControllerRequest.ForceElection.HIGHEST_WITHOUT_IN_SYNC_REPLICA;
-        if (requiresNoInSyncReplica && !isPrefixSourceLost(batch, partitionId, validReports)) {
+        if (requiresNoInSyncReplica
+                && (validReports.isEmpty()
+                        || !excludePrefixCopies(batch, partitionId, validReports)
+                                .isEmpty())) {
             requireNoCredibleReplica(batch.getState(), partitionId, partition, liveReplicas);
         }
         BrokerIncarnation leader;
@@ -390,7 +402,9 @@ public final class RecoveryElections {
                     "only " + validReports.size() + " of the live replicas " + liveReplicas
                             + " have reported a position; retry, or name a broker");
         } else {
-            leader = selectHighest(batch, partition, listForcedCandidates(batch, partitionId, validReports));
+            List<Report> candidates = listForcedCandidates(batch, partitionId, validReports);
+            List<Report> wholeCandidates = excludePrefixCopies(batch, partitionId, candidates);
+            leader = selectHighest(batch, partition, wholeCandidates.isEmpty() ? candidates : wholeCandidates);
         }
         batch.addCommitCallback(() -> LOG.warn(
                 "Forced the election of {} on partition={} with reports={}; committed records may be lost",

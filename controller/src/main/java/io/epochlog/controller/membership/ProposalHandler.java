@@ -4,6 +4,7 @@ import io.epochlog.controller.admin.FirstOffsets;
 import io.epochlog.controller.balance.Reassignments;
 import io.epochlog.controller.common.ControllerMetrics;
 import io.epochlog.controller.common.ElectionKind;
+import io.epochlog.controller.common.RequestException;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.election.Credibility;
 import io.epochlog.controller.election.LeaderElections;
@@ -18,6 +19,7 @@ import io.epochlog.metadata.LineageEntry;
 import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
+import io.epochlog.metadata.Topic;
 import io.epochlog.metadata.control.PartitionProposal;
 import io.epochlog.metadata.disk.WalPosition;
 import io.epochlog.runtime.FeatureVersion;
@@ -243,7 +245,7 @@ public final class ProposalHandler {
                         ? PartitionTransitions.changeIsr(partition, isr)
                         : PartitionTransitions.startEpoch(
                                 partition,
-                                isr,
+                                invalidateMembersWithoutPrefix(batch.getImage(), partitionId, partition, isr),
                                 start.start(),
                                 start.tail(),
                                 batch.getState().getLineage(partitionId)));
@@ -255,6 +257,20 @@ public final class ProposalHandler {
         }
         reassignments.reviewReassignment(batch, partitionId);
         elections.reconcilePartition(batch, partitionId);
+    }
+
+    /** R4: after a forced election, a member that only reconnects must copy the leader's compacted range, and then join like any other replica. */
+    private static List<BrokerIncarnation> invalidateMembersWithoutPrefix(
+            MetadataImage image, PartitionId partitionId, PartitionState partition, List<BrokerIncarnation> isr) {
+        if (!partition.isForcedElectionPending() || image.getFeatureVersion() < FeatureVersion.V4) {
+            return isr;
+        }
+        Topic topic = RequestException.requireStoredTopic(image, partitionId.topicId());
+        return topic.isInternal() || !topic.config().mayHaveCompactedRecords()
+                ? isr
+                : isr.stream()
+                        .map(member -> member.equals(partition.leader()) ? member : member.markInvalid())
+                        .toList();
     }
 
     /**

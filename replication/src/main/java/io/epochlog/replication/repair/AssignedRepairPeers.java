@@ -63,7 +63,8 @@ public final class AssignedRepairPeers implements RepairPeers {
         return Stream.concat(streamPeerIds(state), verifier.listFormerReplicas(partitionId).stream())
                 .distinct()
                 .filter(brokerId -> isLive(image.findBroker(brokerId)))
-                .sorted(Comparator.comparing(brokerId -> state.findIsrMember(brokerId) == null))
+                .sorted(Comparator.<Integer, Boolean>comparing(brokerId -> !state.hasValidMember(brokerId))
+                        .thenComparing(brokerId -> state.findIsrMember(brokerId) == null))
                 .toList();
     }
 
@@ -71,6 +72,16 @@ public final class AssignedRepairPeers implements RepairPeers {
     public boolean includesAllPeers(PartitionId partitionId, List<Integer> brokerIds) {
         PartitionState state = controller.getImage().findPartition(partitionId);
         return state != null && streamPeerIds(state).allMatch(brokerIds::contains);
+    }
+
+    @Override
+    public boolean mayUseCompactedCopy(
+            PartitionId partitionId, int sourceId, int sourceBaseEpoch, List<Integer> answeredBrokerIds) {
+        PartitionState state = controller.getImage().findPartition(partitionId);
+        return state != null
+                && (sourceBaseEpoch >= state.lastForcedEpoch()
+                        || state.hasValidMember(sourceId)
+                        || streamPeerIds(state).filter(state::hasValidMember).allMatch(answeredBrokerIds::contains));
     }
 
     @Override
@@ -95,9 +106,7 @@ public final class AssignedRepairPeers implements RepairPeers {
         return leader != null
                 && state != null
                 && (leader.isEpochCommitted()
-                        || lackingBrokerIds.stream()
-                                .map(state::findIsrMember)
-                                .anyMatch(member -> member != null && !member.mayBeOutdated())
+                        || lackingBrokerIds.stream().anyMatch(state::hasValidMember)
                         || (batchEpoch < state.epoch()
                                 && state.epoch() == state.lastForcedEpoch()
                                 && hasLivePeer(state)));

@@ -339,11 +339,7 @@ final class CompactionScenarioTest {
     void forcedLeaderThatRestartsDuringPrefixCopyLeadsAgain() {
         killForcedLeaderDuringPrefixCopy();
 
-        scenario.recoverBrokers(C);
-        scenario.runForMs(4_000);
-
-        assertThat(List.of(A, B, C))
-                .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
+        assertAllReplicasRegainRecord();
     }
 
     @Test
@@ -369,10 +365,7 @@ final class CompactionScenarioTest {
         scenario.runForMs(10_000);
         assertThat(scenario.getLeaderId()).as("the leader's ID").isEqualTo(-1);
 
-        scenario.recoverBrokers(C);
-
-        assertThat(List.of(A, B, C))
-                .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
+        assertAllReplicasRegainRecord();
     }
 
     @Test
@@ -383,23 +376,115 @@ final class CompactionScenarioTest {
         List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
         scenario.getNode(C).getDisk().wipe();
 
-        scenario.recoverBrokers(A, B, C);
+        assertAllReplicasRegainRecord();
+    }
 
+    @Test
+    void secondForcedElectionPrefersWholePrefix() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        beginPrefixCopy(A);
+        List.of(A, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        scenario.startBrokers(A, C);
+        scenario.runForMs(3_000);
+
+        assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
+                .isInstanceOf(ControllerReply.Success.class);
+
+        assertAllReplicasRegainRecord();
+    }
+
+    @Test
+    void reportFromBeforeForcedElectionElectsNoPartlyCopiedPrefix() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        beginPrefixCopy(A);
+        scenario.getNode(C).kill();
+        scenario.startBrokers(B);
+        scenario.runForMs(3_000);
+
+        assertAllReplicasRegainRecord();
+    }
+
+    @Test
+    void longerUncommittedTailElectsNoPartlyCopiedPrefix() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        admitFollower(B);
+        commitRecords(C, "b=0");
+        beginPrefixCopy(A);
+        long endOffset = scenario.getLog(C).getLogEndOffset();
+        List.of(B, C).forEach(brokerId -> scenario.getNode(brokerId).stallLoops("wal", 1_000));
+        scenario.connectClient(C).sendProduce(0, createBatch("b=1"));
+        scenario.waitUntil(() -> scenario.getLog(A).getDurablePosition().offset() > endOffset);
+        assertThat(readRecords(A)).doesNotContain("a=1");
+        assertThat(scenario.getLog(C).getDurablePosition().offset()).isEqualTo(endOffset);
+        List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+
+        assertAllReplicasRegainRecord();
+    }
+
+    @Test
+    void reconnectedMemberLeadsOnlyAfterCopyingForcedLeadersPrefix() {
+        compactRecordThatStoppedReplicaHas();
+        scenario.getNode(B).kill();
+        scenario.partitionNode(A, scenario.cluster.listNodeIds());
+        scenario.forceElection(2, C, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        beginPrefixCopy(A);
+        scenario.getNode(C).kill();
+        scenario.runForMs(3_000);
+
+        assertAllReplicasRegainRecord();
+    }
+
+    @Test
+    void repairAwaitsMemberInsteadOfCopyFromBeforeForcedElection() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        admitFollower(B);
+        // Evicts the record from the tail cache.
+        commitRecords(C, Collections.nCopies(200, "b=" + "1".repeat(2_000)).toArray(String[]::new));
+        scenario.getNode(B).kill();
+        scenario.runForMs(2_000);
+        DamageTest.flipBits(scenario.getNode(C).getDisk(), Scenario.PARTITION_ID, 100, 3);
+        scenario.startBrokers(A);
+        scenario.runForMs(5_000);
+        assertThat(scenario.cluster.getCount("storage_damage_detections_total")).isPositive();
+
+        assertAllReplicasRegainRecord();
+    }
+
+    private void admitFollower(int brokerId) {
+        scenario.startBrokers(brokerId);
+        scenario.waitUntil(() -> getIncarnation(brokerId).equals(findIsrMember(brokerId)));
+        scenario.runForMs(500);
+        nextSequence = 101;
+    }
+
+    private void assertAllReplicasRegainRecord() {
+        scenario.recoverBrokers(A, B, C);
+        scenario.runForMs(4_000);
         assertThat(List.of(A, B, C))
                 .allSatisfy(brokerId -> assertThat(readRecords(brokerId)).contains("a=1"));
     }
 
-    private void killForcedLeaderDuringPrefixCopy() {
-        forceLeaderWithRecordThatOthersHaveCompacted();
-        scenario.startBrokers(A, B);
+    private void beginPrefixCopy(int... brokerIds) {
+        scenario.startBrokers(brokerIds);
         int forcedEpoch = scenario.getState().epoch();
         scenario.waitUntil(() -> scenario.getLog(A).getDurablePosition().epoch() == forcedEpoch);
         assertThat(readRecords(A)).doesNotContain("a=1");
+    }
+
+    private void killForcedLeaderDuringPrefixCopy() {
+        forceLeaderWithRecordThatOthersHaveCompacted();
+        beginPrefixCopy(A, B);
         scenario.getNode(C).kill();
         scenario.runForMs(1_500);
     }
 
     private void forceLeaderWithRecordThatOthersHaveCompacted() {
+        compactRecordThatStoppedReplicaHas();
+        scenario.forceElection(2, C, A, B);
+    }
+
+    private void compactRecordThatStoppedReplicaHas() {
         startCluster(WITHOUT_DELAYS);
         commitRecords(
                 A,
@@ -412,7 +497,6 @@ final class CompactionScenarioTest {
         commitRecords(A, Collections.nCopies(200, "a=" + "2".repeat(2_000)).toArray(String[]::new));
         scenario.runForMs(4_000);
         assertThat(readRecords(A)).doesNotContain("a=1");
-        scenario.forceElection(2, C, A, B);
     }
 
     @Test
@@ -535,16 +619,16 @@ final class CompactionScenarioTest {
     private void commitRecords(int leaderId, String... records) {
         KafkaTestClient client = scenario.connectClient(leaderId);
         for (String record : records) {
-            String[] fields = record.split("=", 2);
-            // The checkers need a record ID in the first eight bytes.
-            byte[] value = Utils.utf8("%08d".formatted(nextRecordId++) + (fields.length == 1 ? "" : fields[1]));
-            SimpleRecord content = KeyedRecords.createRecord(0, Utils.utf8(fields[0]), value, fields.length == 1);
-            assertThat(client.produceBatch(
-                            0,
-                            MemoryRecords.withIdempotentRecords(
-                                    Compression.NONE, 1, (short) 0, nextSequence++, content)))
-                    .startsWith("offset=");
+            assertThat(client.produceBatch(0, createBatch(record))).startsWith("offset=");
         }
+    }
+
+    private MemoryRecords createBatch(String record) {
+        String[] fields = record.split("=", 2);
+        // The checkers need a record ID in the first eight bytes.
+        byte[] value = Utils.utf8("%08d".formatted(nextRecordId++) + (fields.length == 1 ? "" : fields[1]));
+        SimpleRecord content = KeyedRecords.createRecord(0, Utils.utf8(fields[0]), value, fields.length == 1);
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, nextSequence++, content);
     }
 
     /** Waits for less than any test's {@code delete.retention.ms}. */

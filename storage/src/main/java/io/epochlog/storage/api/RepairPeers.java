@@ -13,6 +13,17 @@ public interface RepairPeers {
     /** Returns whether {@code brokerIds} includes every other assigned replica. */
     boolean includesAllPeers(PartitionId partitionId, List<Integer> brokerIds);
 
+    /**
+     * Returns whether a repair may take compacted batches from broker {@code sourceId}. Those of a replica from before a forced election
+     * can lack records whose successors that election has removed, so they are the last resort.
+     *
+     * @param answeredBrokerIds the replicas that have answered the same request before
+     */
+    default boolean mayUseCompactedCopy(
+            PartitionId partitionId, int sourceId, int sourceBaseEpoch, List<Integer> answeredBrokerIds) {
+        return true;
+    }
+
     /** Returns null if the broker has left the cluster since {@link #listLivePeers}. */
     @Nullable
     RepairSource findSource(int brokerId);

@@ -22,6 +22,7 @@ final class RangeFetch {
     private final Predicate<RangeCopy> admission;
     private final Consumer<Result> callback;
     private final List<Integer> lackingBrokerIds = new ArrayList<>();
+    private final List<Integer> answeredBrokerIds = new ArrayList<>();
     private final List<Integer> silentBrokerIds = new ArrayList<>();
     private final Map<Integer, Long> deletedEndOffsets = new TreeMap<>();
     private boolean allAnswered = true;
@@ -95,7 +96,18 @@ final class RangeFetch {
             } else {
                 lackingBrokerIds.add(brokerId);
             }
-            addCopy(copy);
+            boolean usable = copy != null && mayUseCopy(brokerId, copy);
+            if (copy != null) {
+                answeredBrokerIds.add(brokerId);
+            }
+            addCopy(usable ? copy : null);
         });
+    }
+
+    private boolean mayUseCopy(int brokerId, RangeCopy copy) {
+        RangeRequest request = selection.getRequest();
+        return request.range().startOffset() >= copy.getCompaction().point()
+                || peers.mayUseCompactedCopy(
+                        request.partitionId(), brokerId, copy.getCompaction().baseEpoch(), answeredBrokerIds);
     }
 }
