@@ -42,3 +42,27 @@ That broker's return or a second forced election ends the wait. In the script, `
 **Cost.** Such a restart together with the leader's lost disk needs a forced election that removes nothing.
 
 **Tests.** `partlyCopiedPrefixLeadsOnlyByForcedElectionAfterItsSourceLosesItsDisk`, `partlyCopiedPrefixAwaitsSourceThatIsDeclaredLost`, and `copiedPrefixLeadsAfterItsSourceLosesItsDisk` as the control.
+
+## Five more paths
+
+An independent tester, a model, showed these on real processes. Each ended with an older value on all replicas.
+
+| Script | Cause | Test |
+|---|---|---|
+| `second-forced-election-elects-partial-copy` | A forced election ignored the reports' flag | `secondForcedElectionPrefersWholePrefix` |
+| `power-loss-elects-partial-copy` | The copying replica had a longer uncommitted tail, and no member was proven | `longerUncommittedTailElectsNoPartlyCopiedPrefix` |
+| `stale-report-elects-partial-copy` | A member from before the forced election was proven, and the election fell back to all reports | `reportFromBeforeForcedElectionElectsNoPartlyCopiedPrefix` |
+| `reconnected-member-leads-with-partial-copy` | Such a member revived in its recorded incarnation, and so never had to join | `reconnectedMemberLeadsOnlyAfterCopyingForcedLeadersPrefix` |
+| `repair-takes-abandoned-compaction` | The leader repaired from a returning replica while the intact member was down | `repairAwaitsMemberInsteadOfCopyFromBeforeForcedElection` |
+
+**Common cause.** The recorded ISR did not tell which replicas have the forced leader's range, and a base epoch can be lost in a restart.
+
+**Fix.** The forced epoch's start marks the other members of a compacted partition as invalid. A valid member then has the whole range, whatever its base epoch, and a copying replica holds no committed record alone.
+So an election excludes copying replicas without a fallback, and a repair asks all valid members before a replica of an earlier base epoch. This replaces the rule for the last leader, except while the ISR is unknown.
+
+**Rejected.** A leader with a partial copy could finish it from a peer, but would serve wrong records meanwhile. A member that reports its own log as lost can be elected before it learns of the forced election.
+
+**Costs.** If the forced leader fails before a follower has joined, the earlier members are not proven, so the election waits for it or for `broker declare-lost`.
+A damaged batch waits for a member that is down; if that never returns, the leader needs a restart and a forced election.
+
+**Still open, by reading.** A replica reports no copy until it has the epoch of the *last* forced election. If a second forced leader is lost before that, a range that was partly copied from the first can win.
