@@ -7,7 +7,9 @@ partition stays offline until a forced election, although no disk has lost anyth
 
 **Cause.** The recovered controllers take the first directory that registers for the broker's own. The volume then counts as a replacement, and flags all its logs.
 
-**Fix.** From feature version 5, the controller records the last incarnation up to which a broker has run only on directories that it found empty (`UnmountedDirectories`).
+**Open.** The attempt below landed, lost records, and was undone. It is `trust-returned-volumes.patch` in `experiments/operator-waits`.
+
+**Attempt.** From feature version 5, the controller records the last incarnation up to which a broker has run only on directories that it found empty (`UnmountedDirectories`).
 If the next one runs on directories that are unused since the recovery, the broker flags only the partitions that have had a leader in this generation. The empty
 directory has acknowledged nothing for any other, so for those the execution equals one in which it never registered. The controller's evidence for R8 is unchanged.
 
@@ -19,8 +21,11 @@ block the broker through which the operator must declare a silent member lost.
 
 **Cost.** Two fields at feature version 5. Backups that replace two emptied disks now pass as intact, as they did if they registered first; their election adds a restore gap.
 
-**Tests.** `RecoveryWithoutCopyTest` and `LostLogsMutationTest`. On six processes, the earlier build had no leader 20 s after the volumes returned, and this one
+**Test.** `RecoveryWithoutCopyTest` is expected to fail. On six processes, the earlier build had no leader 20 s after the volumes returned, and the attempt
 served all ten acknowledged records.
 
 A temporary simulator test ran 1,500 random schedules of mounts, kills, power losses, writes, one emptied disk and a second recovery, and no check failed. Of the 386 without
 the last two, 379 elected a leader. In the other 7 a volume registered while the image was not stable, so that wait remains.
+
+**Why it was undone.** We had listed the backup as a cost. An independent tester, a model, made it a loss (`restored-broker-counts-as-intact-after-recovery`): one broker returns from a backup while the other is still unmounted,
+is elected without force, and five acknowledged records are gone. The copy marker would expose a file copy, but not a block snapshot, which nothing distinguishes from the volume.

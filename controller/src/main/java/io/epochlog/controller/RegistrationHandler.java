@@ -3,7 +3,6 @@ package io.epochlog.controller;
 import io.epochlog.controller.common.WriteBatch;
 import io.epochlog.controller.health.FailureDetector;
 import io.epochlog.controller.health.ProcessProbe;
-import io.epochlog.controller.membership.UnmountedDirectories;
 import io.epochlog.controller.placement.ShardValidation;
 import io.epochlog.controller.protocol.BrokerMessage;
 import io.epochlog.controller.protocol.ControllerMessage;
@@ -137,9 +136,7 @@ final class RegistrationHandler {
                     broker.identity().incarnation(),
                     state.getImage().getIndex(),
                     state.getEvidence(brokerId).losses().diskIncarnation(),
-                    lossIncarnations,
-                    UnmountedDirectories.isReturnOfVolumes(
-                            state.getEvidence(brokerId), broker.profile().shardCount(), message.getReportsByShard())));
+                    lossIncarnations));
         });
     }
 

@@ -58,7 +58,7 @@ class MessageFuzzTest {
         List<ControllerMessage> controllerMessages = List.of(
                 new ControllerMessage.Deltas(List.of(new ControllerMessage.Delta(1, 2, records, 0))),
                 new ControllerMessage.SnapshotChunk(1, 0, 1, records),
-                new ControllerMessage.Registered(1, partitionId.topicId(), 1, 1, 0, Map.of(1, 1L), true),
+                new ControllerMessage.Registered(1, partitionId.topicId(), 1, 1, 0, Map.of(1, 1L)),
                 new ControllerMessage.Reply(1, 1, cluster.sendRequest(new ControllerRequest.DescribeControllers())),
                 new ControllerMessage.Reply(1, 1, new ControllerReply.Failure(ControllerError.INVALID_TOPIC, "text")));
         checkParser(

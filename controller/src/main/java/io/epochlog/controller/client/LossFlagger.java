@@ -2,10 +2,7 @@ package io.epochlog.controller.client;
 
 import io.epochlog.controller.protocol.ControllerMessage;
 import io.epochlog.metadata.Generations;
-import io.epochlog.metadata.LineageEntry;
-import io.epochlog.metadata.MetadataImage;
 import io.epochlog.metadata.PartitionId;
-import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.ControllerChannel;
 import io.epochlog.metadata.disk.DiskReport;
 import java.util.ArrayList;
@@ -23,8 +20,8 @@ final class LossFlagger {
     private final int brokerId;
     private final MetadataStore store;
     private final ControllerChannel controller;
+    private final boolean firstDiskLost;
     private final boolean newBroker;
-    private final boolean replacesEmptyDirectories;
     private final Set<Integer> lostShardIndexes = new TreeSet<>();
     private final List<PartitionId> damagedIds = new ArrayList<>();
     private final long registrationIndex;
@@ -51,7 +48,8 @@ final class LossFlagger {
             }
             damagedIds.addAll(report.damagedPartitions());
         });
-        replacesEmptyDirectories = registered.replacesEmptyDirectories();
+        // The flags of all shards are on that disk.
+        firstDiskLost = lostShardIndexes.contains(0);
         newBroker = isFirstRegistration(registered, reports.values());
     }
 
@@ -81,48 +79,25 @@ final class LossFlagger {
         if (started) {
             return;
         }
-        // The flags of all shards are on that disk.
-        boolean firstDiskLost = lostShardIndexes.contains(0);
-        if (lostShardIndexes.isEmpty() || (firstDiskLost && !replacesEmptyDirectories)) {
+        if (firstDiskLost || lostShardIndexes.isEmpty()) {
             started = true;
-            writeFlags(firstDiskLost, onComplete);
+            writeFlags(onComplete);
         } else if (controller.getImage().getIndex() >= registrationIndex) {
             started = true;
-            if (replacesEmptyDirectories) {
-                flagContinuedPartitions(controller.getImage(), onComplete);
-            } else {
-                flagLostShards(controller.getImage(), onComplete);
-            }
+            damagedIds.addAll(LostLogs.listPartitions(
+                    controller.getImage(), partition -> lostShardIndexes.contains(partition.getShardIndex(brokerId))));
+            // Until then a recovery can bring back a replica that this image has taken off a lost shard.
+            controller.awaitStableMetadata(() -> writeFlags(onComplete));
         }
     }
 
-    private void flagLostShards(MetadataImage image, Runnable onComplete) {
-        damagedIds.addAll(LostLogs.listPartitions(
-                image, partition -> lostShardIndexes.contains(partition.getShardIndex(brokerId))));
-        // Until then a recovery can bring back a replica that this image has taken off a lost shard.
-        controller.awaitStableMetadata(() -> writeFlags(false, onComplete));
-    }
-
-    /** The replaced directories can have acknowledged records of any partition that has had a leader since the recovery. */
-    private void flagContinuedPartitions(MetadataImage image, Runnable onComplete) {
-        damagedIds.addAll(LostLogs.listPartitions(image, partition -> hasContinued(partition, image.getGeneration())));
-        // A recovery can bring back a partition that an unstable image lacks.
-        writeFlags(!image.getHistory().isStable(), onComplete);
-    }
-
-    private static boolean hasContinued(PartitionState partition, int generation) {
-        LineageEntry lastStart = partition.lastStart();
-        return partition.leader() != null
-                || (lastStart != null && Generations.extractFromEpoch(lastStart.epoch()) >= generation);
-    }
-
-    private void writeFlags(boolean allLost, Runnable onComplete) {
+    private void writeFlags(Runnable onComplete) {
         Runnable completion = () -> {
             complete = true;
             onComplete.run();
         };
-        if (allLost || !damagedIds.isEmpty()) {
-            store.putLostLogs(store.getLostLogs().addLosses(allLost, damagedIds));
+        if (firstDiskLost || !damagedIds.isEmpty()) {
+            store.putLostLogs(store.getLostLogs().addLosses(firstDiskLost, damagedIds));
             store.awaitDurable(completion);
         } else {
             completion.run();

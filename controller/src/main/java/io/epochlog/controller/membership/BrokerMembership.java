@@ -105,9 +105,7 @@ public final class BrokerMembership {
                         decommissioning,
                         null,
                         movedIncarnation,
-                        new TreeMap<>(stores.tailMap(1)),
-                        UnmountedDirectories.findLastEmptyIncarnation(
-                                state, identity, profile.shardCount(), reports))));
+                        new TreeMap<>(stores.tailMap(1)))));
         AbandonedDisks.recordAcceptance(batch, brokerId);
         exits.recordRange(batch, brokerId, endedRange);
         reports.forEach((shardIndex, report) -> {

@@ -38,7 +38,6 @@ public sealed interface ControllerMessage {
      *
      * @param diskLossIncarnation the broker's latest incarnation whose disk was empty, damaged or old; 0 if none
      * @param furtherDiskLossIncarnations likewise for the shards above 0, by shard index
-     * @param replacesEmptyDirectories whether that loss is only the return of directories from before a recovery, in place of empty ones (R16)
      */
     @WireTag(2)
     record Registered(
@@ -47,8 +46,7 @@ public sealed interface ControllerMessage {
             long incarnation,
             long imageIndex,
             @Since(2) long diskLossIncarnation,
-            @Since(4) Map<Integer, Long> furtherDiskLossIncarnations,
-            @Since(5) boolean replacesEmptyDirectories)
+            @Since(4) Map<Integer, Long> furtherDiskLossIncarnations)
             implements ControllerMessage {}
 
     /** The process must stop, unless it has since replaced {@code incarnation}, which is 0 for a refused registration. */

@@ -111,8 +111,7 @@ public final class RecoverySnapshot {
                         false,
                         null,
                         0,
-                        furtherStores,
-                        0)));
+                        furtherStores)));
     }
 
     /** Target replicas may have been added after this image, and may hold committed records. */

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param endedIncarnations incarnations that are proven or declared to acknowledge no more writes
  * @param movedIncarnation the latest incarnation that began on another host than a predecessor that may still run, or 0
  * @param furtherStores by shard index above 0. Use {@link #findStore}, which also covers shard 0
- * @param lastEmptyIncarnation the latest incarnation up to which the broker has run, since a recovery, only on directories that it found empty; 0 if none
  */
 public record BrokerEvidence(
         Registration registration,
@@ -27,58 +26,29 @@ public record BrokerEvidence(
         boolean decommissioning,
         @Since(4) @Nullable IncarnationRange endedIncarnations,
         @Since(4) long movedIncarnation,
-        @Since(4) Map<Integer, Store> furtherStores,
-        @Since(5) long lastEmptyIncarnation) {
+        @Since(4) Map<Integer, Store> furtherStores) {
     public BrokerEvidence(Registration registration, Losses losses, boolean declaredLost, boolean decommissioning) {
-        this(registration, losses, declaredLost, decommissioning, null, 0, Map.of(), 0);
+        this(registration, losses, declaredLost, decommissioning, null, 0, Map.of());
     }
 
     public BrokerEvidence withEndedIncarnations(IncarnationRange value) {
         return new BrokerEvidence(
-                registration,
-                losses,
-                declaredLost,
-                decommissioning,
-                value,
-                movedIncarnation,
-                furtherStores,
-                lastEmptyIncarnation);
+                registration, losses, declaredLost, decommissioning, value, movedIncarnation, furtherStores);
     }
 
     public BrokerEvidence withMovedIncarnation(long value) {
         return new BrokerEvidence(
-                registration,
-                losses,
-                declaredLost,
-                decommissioning,
-                endedIncarnations,
-                value,
-                furtherStores,
-                lastEmptyIncarnation);
+                registration, losses, declaredLost, decommissioning, endedIncarnations, value, furtherStores);
     }
 
     public BrokerEvidence withDeclaredLost(boolean value) {
         return new BrokerEvidence(
-                registration,
-                losses,
-                value,
-                decommissioning,
-                endedIncarnations,
-                movedIncarnation,
-                furtherStores,
-                lastEmptyIncarnation);
+                registration, losses, value, decommissioning, endedIncarnations, movedIncarnation, furtherStores);
     }
 
     public BrokerEvidence withDecommissioning(boolean value) {
         return new BrokerEvidence(
-                registration,
-                losses,
-                declaredLost,
-                value,
-                endedIncarnations,
-                movedIncarnation,
-                furtherStores,
-                lastEmptyIncarnation);
+                registration, losses, declaredLost, value, endedIncarnations, movedIncarnation, furtherStores);
     }
 
     /** Returns null if the latest registration has no such shard, or if its store has never reported. */

@@ -9,27 +9,16 @@ import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** R16: widens the exceptions under which a changed directory does not flag its logs as lost. */
+/** R16: widens the exception under which a changed directory does not flag its logs as lost. */
 final class LostLogsMutationTest {
     private static final MutantLoader MUTANTS = new MutantLoader(
             MutantCode.class,
             Map.of(
-                    "NO_PARTITION_HAS_CONTINUED",
-                    List.of(Patch.replaceCall(
-                            "controller.client.LossFlagger#flagContinuedPartitions -> addAll",
-                            (code, _) -> code.pop2().iconst_0())),
-                    "ANY_DIRECTORY_IS_A_RETURNED_VOLUME",
-                    List.of(Patch.overrideResult(
-                            "controller.membership.UnmountedDirectories#isReturnOfVolumes -> allMatch", true)),
                     "ANY_BROKER_IS_NEW",
                     List.of(Patch.overrideResult("controller.client.ControllerClient#runTick -> isNewBroker", true))));
 
     @ParameterizedTest
-    @CsvSource({
-        "NO_PARTITION_HAS_CONTINUED, RecoveryWithoutCopyTest, volumeIsFlaggedForPartitionThatContinuedOnTheEmptyDirectory",
-        "ANY_DIRECTORY_IS_A_RETURNED_VOLUME, RecoveryWithoutCopyTest, directoryThatReplacesAUsedOneAfterRecoveryIsFlagged",
-        "ANY_BROKER_IS_NEW, NewReplicaRecoveryTest, emptiedBrokerIsNotNewToRecoveredControllers"
-    })
+    @CsvSource({"ANY_BROKER_IS_NEW, NewReplicaRecoveryTest, emptiedBrokerIsNotNewToRecoveredControllers"})
     void scenarioDetectsMutation(String mutationName, String className, String methodName)
             throws ReflectiveOperationException {
         assertThatThrownBy(ScenarioMethods.prepareMethod(
