@@ -3,6 +3,7 @@ package io.epochlog.server.client;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Keeps one principal from using all of {@code client.max.connections}. Its limit is a multiple of the connections that no principal
@@ -24,13 +25,14 @@ final class ConnectionShares {
                 > MAX_CONNECTIONS_PER_FREE_SLOT * Math.max(0, maxConnectionCount - principalsByLink.size());
     }
 
-    /** Returns whose idle connections a new one of {@code principal} may replace: the principal with the most, and then itself. */
+    /** Returns whose idle connections a new one of {@code principal} may replace: those with more, largest first, and then itself. */
     List<String> listEvictablePrincipals(String principal) {
-        return countsByPrincipal.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .filter(largest -> largest.getValue() > getConnectionCount(principal) + 1)
-                .map(largest -> List.of(largest.getKey(), principal))
-                .orElse(List.of(principal));
+        int minCount = getConnectionCount(principal) + 2;
+        Stream<String> largerPrincipals = countsByPrincipal.entrySet().stream()
+                .filter(entry -> entry.getValue() >= minCount)
+                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+                .map(Map.Entry::getKey);
+        return Stream.concat(largerPrincipals, Stream.of(principal)).toList();
     }
 
     int getConnectionCount(String principal) {

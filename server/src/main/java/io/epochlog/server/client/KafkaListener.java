@@ -189,7 +189,7 @@ public final class KafkaListener {
         shares.removeLink(link);
     }
 
-    /** A connection beyond its principal's share can replace an idle one of the principal that has the most, or of its own. */
+    /** A connection beyond its principal's share can replace an idle one of a principal that has more, or of its own. */
     private boolean admitPrincipal(SessionLink link, String principal) {
         shares.removeLink(link);
         if (shares.isShareExhausted(principal)

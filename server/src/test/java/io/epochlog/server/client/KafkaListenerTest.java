@@ -100,7 +100,8 @@ class KafkaListenerTest {
     void principalBeyondItsShareReplacesIdleConnectionOfLargerOne() throws Exception {
         startListener(new ClientLimits(MIB, 200, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
         for (int count = 0; count < 166; count++) {
-            assertThat(connectPrincipal("User:first")).isTrue();
+            assertThat(connectPrincipal(count < 100 ? "User:busy" : "User:first"))
+                    .isTrue();
         }
         for (int count = 0; count < 33; count++) {
             assertThat(connectPrincipal("User:second")).isTrue();
