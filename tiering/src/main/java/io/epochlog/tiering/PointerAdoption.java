@@ -86,6 +86,13 @@ final class PointerAdoption {
 
     private CompletableFuture<RemotePointer> selectBase(ObjectNames.ParsedName marker, RemotePointer known) {
         TieringException.checkCondition(log.getTransactions().isComplete(), "the open transactions are not known yet");
+        // S17: a limited pointer shows no outcomes, and stays until this history may write. The known one lets the
+        // leader end these transactions now.
+        TieringException.checkCondition(
+                known.isLimited()
+                        || log.getTransactions().listOpenTransactions().stream()
+                                .noneMatch(open -> known.containsOffset(open.firstOffset())),
+                "a transaction with uploaded records waits for its marker");
         // The local part of a limited pointer may not have been compared.
         RemotePointer trusted = known.isLimited()
                 ? uploader.limitPointer(known, Math.min(known.endOffset(), getRetainedStartOffset()))
