@@ -19,7 +19,11 @@ Its followers truncated to 55 and kept the records, which then belonged to the p
 
 **Test.** `UploadedTransactionTest`. The seed passes on its build with only the classes of `tiering` and `storage` replaced.
 
-**Cost.** One GET for each leadership that continues uploads, and one more pass over the headers of uploaded batches.
+**Regression.** Seed 91400926 took a backup in the 2 s before the review, and restored it. The leader adopted a limited pointer before its review, and such a pointer shows no outcomes, so the transaction
+stayed open until `cluster claim-bucket`. `PointerAdoption` now waits while a transaction that begins in the known pointer is open. `RestoredUploadedTransactionTest` fails without that.
+
+**Cost.** One GET for each leadership that continues uploads, and one more pass over the headers of uploaded batches. After such an election, `read_committed` consumers and uploads wait for the review.
+That needs a coordinator, so after the restore of a backup without `__consumer_offsets`, they wait until a client's first use creates it.
 
 **Still open,** by reading. A state omits a transaction whose uploaded records all precede the upgrade from 0.4.0 or a state that the bucket has lost, and all transactions if over 4,096 are open.
 A forced election from exactly such a state has the old fault.
