@@ -451,6 +451,32 @@ final class CompactionScenarioTest {
         assertAllReplicasRegainRecord();
     }
 
+    /** Damage interrupts the copy. The follower's pass then keeps a record whose successor arrives from a source that has cleaned it. */
+    @Test
+    void passDuringPrefixCopyIsRepeated() {
+        compactRecordThatStoppedReplicaHas("a=0");
+        scenario.forceElection(2, C, A, B);
+        scenario.getNode(C).stallLoops("storage-producers", 12_000);
+        admitFollower(B);
+        nextSequence++;
+        commitRecords(C, Collections.nCopies(200, "b=" + "1".repeat(2_000)).toArray(String[]::new));
+        scenario.getNode(B).kill();
+        scenario.runForMs(1_000);
+        DamageTest.flipBits(scenario.getNode(C).getDisk(), Scenario.PARTITION_ID, 101, 3);
+        scenario.startBrokers(A);
+        scenario.runForMs(12_000);
+        assertThat(readRecords(A)).contains("a=0").doesNotContain("a=1");
+        scenario.partitionNode(A, List.of(B, C));
+        scenario.startBrokers(B);
+        scenario.runForMs(15_000);
+        assertThat(readRecords(C)).contains("a=1").doesNotContain("a=0");
+
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.runForMs(15_000);
+
+        assertThat(readRecords(A)).contains("a=1").doesNotContain("a=0");
+    }
+
     private void admitFollower(int brokerId) {
         scenario.startBrokers(brokerId);
         scenario.waitUntil(() -> getIncarnation(brokerId).equals(findIsrMember(brokerId)));
@@ -484,8 +510,9 @@ final class CompactionScenarioTest {
         scenario.forceElection(2, C, A, B);
     }
 
-    private void compactRecordThatStoppedReplicaHas() {
+    private void compactRecordThatStoppedReplicaHas(String... firstRecords) {
         startCluster(WITHOUT_DELAYS);
+        commitRecords(A, firstRecords);
         commitRecords(
                 A,
                 IntStream.range(0, 100)

@@ -4,6 +4,7 @@ import io.epochlog.metadata.LogPosition;
 import io.epochlog.storage.api.BatchCopy;
 import io.epochlog.storage.api.RangeCopy;
 import io.epochlog.storage.api.RangeRequest;
+import io.epochlog.storage.common.CompactionState;
 import io.epochlog.storage.common.OffsetRange;
 import io.epochlog.storage.common.ReadPriority;
 import io.epochlog.storage.epoch.EpochEntry;
@@ -111,7 +112,11 @@ final class LogRepair {
         if (copy.equals(damage.copy)) {
             damage.copy = null;
             if (!copy.isCanceled(log)) {
-                context.journal().setCompaction(log, log.getCompaction().withBaseEpoch(copy.sourceBaseEpoch));
+                // A pass between two parts has kept the records whose successors were not copied yet.
+                CompactionState state = log.getCompaction();
+                context.journal()
+                        .setCompaction(
+                                log, state.withBaseEpoch(copy.sourceBaseEpoch).withCleanedOffset(state.horizon()));
             }
         }
     }
