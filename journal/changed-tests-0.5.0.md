@@ -169,3 +169,14 @@ Each was read for timing dependence, and run on four cores that the other runs s
 - The three tests that bound an allocation also pass without the optimizing compiler.
 
 `SessionClockTest` asserted that a held request pauses all timeouts without a bound, which was the bug. A reader who did not write its replacement found that one as strict: it asserts exact times for one hold and for overlapping ones.
+
+## The checks that were still weaker
+
+No second reader has checked these changes.
+
+| Check | Change | Result |
+|---|---|---|
+| `StoreEvidenceTest.recoveryDuringMoveLosesNothing` | The delay is removed, so the test is that of 0.4.0 | It passes, also with 55 delays from 0 to 108 ms in place of its seven |
+| EndTxn version 1 | Seeds from 81,000,000 send it as KafkaJS does: once, at times delayed, and followed by a new epoch after a failure. Other seeds keep their schedules, and `CampaignTest` runs 16 of these | 200 seeds pass. An unnamed client that repeats it, as in the seeds of 0.4.0, stays an expected failure of `LateRequestScenarioTest` |
+| The limit of 5 s on a shared connection | `SharedConnectionFailoverTest`; the committers of the seeds still reconnect | It holds after a kill. After a freeze it [does not](bug-refused-commit-delays-failover.md) |
+| Promise check: KafkaJS's consumers | The history names each fault of a group's coordinator, and the exemption lasts only until the consumer has read the records of that time | `single-faults` passes. `test_checker.py` has four cases for it |

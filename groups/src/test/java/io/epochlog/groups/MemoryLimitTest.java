@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.groups.api.GroupSettings;
 import io.epochlog.groups.kafka.EmbeddedProtocol;
 import io.epochlog.groups.log.OffsetsLogFormat;
+import io.epochlog.metadata.MetadataRecord;
 import io.epochlog.metadata.setting.TopicConfig;
+import io.epochlog.runtime.FeatureVersion;
 import io.epochlog.testkit.ExpectedFailures;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -17,12 +19,16 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
@@ -214,6 +220,62 @@ class MemoryLimitTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void offsetsOfThirtyUsersLeaveMemoryForAnother() {
+        Errors error = ExpectedFailures.runSetUp(() -> {
+            fillMemoryAsFirstUser();
+            for (int userIndex = 1; userIndex < 30; userIndex++) {
+                String userName = "user-" + userIndex;
+                selectUser(userName);
+                countAccepted(
+                        index -> createClient(userName + "-" + index).commitOffset(1, 0),
+                        Errors.INVALID_COMMIT_OFFSET_SIZE);
+            }
+            selectUser("other");
+            return createClient("other-group").commitOffset(1, 0);
+        });
+
+        assertThat(error).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void transactionalIdsOfOneUserLeaveMemoryForAnother() {
+        Errors error = ExpectedFailures.runSetUp(() -> {
+            fixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V5)));
+            selectUser("first");
+            countAccepted(
+                    index -> Errors.forCode(
+                            initProducer("first-%04d".formatted(index)).errorCode()),
+                    Errors.POLICY_VIOLATION);
+            selectUser("second");
+            return Errors.forCode(initProducer("second-0000").errorCode());
+        });
+
+        assertThat(error).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void pendingOffsetsOfOneUserLeaveMemoryForAnother() {
+        Errors error = ExpectedFailures.runSetUp(() -> {
+            fixture.applyRecords(List.of(new MetadataRecord.SetFeatureVersion(FeatureVersion.V5)));
+            selectUser("first");
+            InitProducerIdResponseData producer = initProducer("first");
+            for (int partitionCount : List.of(1_000, 30, 1)) {
+                countAccepted(
+                        index -> commitInTransaction(
+                                "first", producer, "group-" + partitionCount + "-" + index, partitionCount),
+                        Errors.TRANSACTION_ABORTABLE);
+            }
+            selectUser("second");
+            return createClient("other").commitOffset(1, ALL_INDEXES);
+        });
+
+        assertThat(error).isEqualTo(Errors.NONE);
+    }
+
+    @Test
     void offsetsOfOneUserLeaveMemoryForAnotherAfterFiveFailovers() {
         assertThat(commitAsSecondUserAfterFailovers(5)).isEqualTo(Errors.NONE);
     }
@@ -319,6 +381,35 @@ class MemoryLimitTest {
         CompletableFuture<JoinGroupResponseData> response = member.sendJoin();
         fixture.simulation.runForMs(20);
         return Errors.forCode(response.getNow(new JoinGroupResponseData()).errorCode());
+    }
+
+    private InitProducerIdResponseData initProducer(String transactionalId) {
+        return (InitProducerIdResponseData) fixture.callTransactionApi(
+                new InitProducerIdRequestData()
+                        .setTransactionalId(transactionalId)
+                        .setTransactionTimeoutMs(900_000),
+                4);
+    }
+
+    private Errors commitInTransaction(
+            String transactionalId, InitProducerIdResponseData producer, String groupId, int partitionCount) {
+        var topic = new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                .setName("wide")
+                .setPartitions(IntStream.range(0, partitionCount)
+                        .mapToObj(index -> new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
+                                .setPartitionIndex(index)
+                                .setCommittedOffset(1))
+                        .toList());
+        var response = (TxnOffsetCommitResponseData) fixture.callTransactionApi(
+                new TxnOffsetCommitRequestData()
+                        .setTransactionalId(transactionalId)
+                        .setProducerId(producer.producerId())
+                        .setProducerEpoch(producer.producerEpoch())
+                        .setGroupId(groupId)
+                        .setTopics(List.of(topic)),
+                5);
+        return Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
     }
 
     private OffsetClient createClient(String groupId) {

@@ -26,6 +26,9 @@ final class TransactionWorkload {
 
     private static final long LAST_DEDICATED_SEED = 84_999_999;
 
+    /** In a million seeds from here, the producer of protocol 1 ends its transactions as KafkaJS does. */
+    static final long FIRST_KAFKAJS_SEED = 81_000_000;
+
     private TransactionWorkload() {}
 
     /** Does not draw from the run's generator, so the other seeds keep their schedules. */
@@ -47,8 +50,11 @@ final class TransactionWorkload {
                         .isRemovedOffset(offset));
         RegistrationLosses losses = new RegistrationLosses(cluster);
         List<ClientActor> actors = new ArrayList<>();
-        actors.add(new TransactionalActor(cluster, topic, checker, losses, 1));
-        actors.add(new TransactionalActor(cluster, topic, checker, losses, 2));
+        long seed = cluster.getSimulation().getSeed();
+        boolean modelsKafkaJs = seed >= FIRST_KAFKAJS_SEED && seed < FIRST_KAFKAJS_SEED + 1_000_000;
+        actors.add(new TransactionalActor(
+                cluster, topic, checker, losses, modelsKafkaJs ? TransactionalActor.KAFKAJS_END_VERSION : 2));
+        actors.add(new TransactionalActor(cluster, topic, checker, losses, 5));
         actors.add(new UnknownOutcomeOperator(cluster, topic, checker, losses));
         for (int index = 0; index < TransactionalActor.countWrittenPartitions(topic); index++) {
             PartitionId partitionId = new PartitionId(topic.id(), index);

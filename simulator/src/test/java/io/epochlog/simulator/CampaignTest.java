@@ -28,6 +28,16 @@ final class CampaignTest {
     }
 
     @Test
+    void seedsWithEndTxnOfKafkaJsKeepEveryPromise() throws InterruptedException {
+        long firstSeed = TransactionWorkload.FIRST_KAFKAJS_SEED;
+
+        Campaign.Report report = Campaign.runSeeds(
+                firstSeed, firstSeed + 15, Runtime.getRuntime().availableProcessors(), 1, _ -> {});
+
+        assertThat(report.failures()).isEmpty();
+    }
+
+    @Test
     @Tag("long")
     void quickCampaignKeepsEveryPromiseAndReachesEveryRareBranch() throws InterruptedException {
         Campaign.Report report = Campaign.runSeeds(

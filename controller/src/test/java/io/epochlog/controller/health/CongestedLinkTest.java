@@ -8,11 +8,13 @@ import io.epochlog.controller.common.ControllerSettings;
 import io.epochlog.metadata.PartitionId;
 import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.control.PartitionProposal;
+import io.epochlog.testkit.ExpectedFailures;
 import io.epochlog.testkit.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failure detection while the links between all brokers and all controllers are slow. Times are simulated. */
 class CongestedLinkTest {
@@ -54,6 +56,19 @@ class CongestedLinkTest {
 
         // The controller measures a delay in ticks of 50 ms, at both of its ends.
         assertThat(cluster.waitUntil(() -> !cluster.isLive(3))).isLessThan(600 + 1_000 + 4 * 700 + 100);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void brokerThatNoLeaderReportsFailsWithinFiveSeconds() {
+        long delayMs = ExpectedFailures.runSetUp(() -> {
+            delayLinks(1_000);
+            assertThat(cluster.getControllerCount(FAILURES)).isZero();
+            cluster.getBroker(3).node.pause();
+            return cluster.waitUntil(() -> !cluster.isLive(3));
+        });
+
+        assertThat(delayMs).isLessThan(5_000);
     }
 
     @Test

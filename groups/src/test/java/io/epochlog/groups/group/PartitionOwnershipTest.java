@@ -7,6 +7,7 @@ import io.epochlog.groups.OwnershipSimulation;
 import io.epochlog.groups.SimulatedClassicConsumer;
 import io.epochlog.groups.SimulatedConsumer;
 import io.epochlog.groups.SimulatedKip848Consumer;
+import io.epochlog.testkit.ExpectedFailures;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schedules in which Kafka's state machine alone leaves a subscribed partition with no owner, or with two. */
 class PartitionOwnershipTest {
@@ -90,6 +92,28 @@ class PartitionOwnershipTest {
         group.runForMs(1_000);
 
         assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    /** The leader's Metadata comes from a broker that has not yet seen the undeletion. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void assignsUndeletedTopicThatLeaderOmitsAfterTheUndeletion() {
+        Errors heartbeatError = ExpectedFailures.runSetUp(() -> {
+            ClassicMember member = new ClassicMember(group.fixture, 1);
+            member.topicNames = CHARGES;
+            member.assignor = _ -> List.of();
+            group.runWhileHidden("charges", () -> group.fixture.awaitResponse(member.joinAndSync()));
+            group.runForMs(1_000);
+            assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+            assertThat(group.fixture.awaitResponse(member.joinAndSync())).isEmpty();
+            group.runForMs(20_000);
+            Errors error = member.sendHeartbeat();
+            assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+            return error;
+        });
+
+        assertThat(heartbeatError).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class CommitterActor extends ClientActor {
     private long acknowledgedOffset = -1;
     private long lastReadOffset = -2;
     private long lastProgressMs;
+    private boolean sharesConnections;
 
     public CommitterActor(SimulatedCluster cluster, Topic topic, String groupId) {
         super(cluster, topic);
@@ -35,6 +36,13 @@ public final class CommitterActor extends ClientActor {
         reader = new Coordinator(new SimulatedClient(cluster, topic.name()));
         writer.runWhenKnown(this::commitOffset);
         reader.runWhenKnown(this::fetchOffset);
+    }
+
+    /** Connects to {@code brokerIds}, and commits on those connections from now on, as sarama and KafkaJS do with those that they fetch on. */
+    public void shareConnections(List<Integer> brokerIds) {
+        sharesConnections = true;
+        brokerIds.forEach(
+                brokerId -> client.sendRequest(brokerId, new FindCoordinatorRequestData().setKey(groupId), 3, _ -> {}));
     }
 
     @Override
@@ -136,7 +144,7 @@ public final class CommitterActor extends ClientActor {
                 FindCoordinatorRequestData request = new FindCoordinatorRequestData().setKey(groupId);
                 connection.<FindCoordinatorResponseData>sendRequest(connection.pickBrokerId(), request, 3, response -> {
                     brokerId = response != null && response.errorCode() == 0 ? response.nodeId() : -1;
-                    if (connection.equals(client)) {
+                    if (connection.equals(client) && !sharesConnections) {
                         client.reconnectToCoordinator(brokerId);
                     }
                     runWhenKnown(task);

@@ -7,6 +7,7 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the coordinator of one key, and repeats each after the errors that every stock client retries. */
 final class CoordinatorClient {
@@ -35,7 +36,13 @@ final class CoordinatorClient {
     }
 
     <R extends ApiMessage> void sendRequest(ApiMessage request, int version, Consumer<R> callback) {
-        Runnable retry = () -> sendRequest(request, version, callback);
+        sendRequest(request, version, callback, null);
+    }
+
+    /** With {@code onFailure}, the request is sent only once, and that runs instead of a retry. */
+    <R extends ApiMessage> void sendRequest(
+            ApiMessage request, int version, Consumer<R> callback, @Nullable Runnable onFailure) {
+        Runnable retry = () -> sendRequest(request, version, callback, onFailure);
         if (brokerId < 0) {
             client.<FindCoordinatorResponseData>sendRequest(client.pickBrokerId(), lookup, 3, response -> {
                 brokerId = response != null && response.errorCode() == 0 ? response.nodeId() : -1;
@@ -47,7 +54,9 @@ final class CoordinatorClient {
             });
             return;
         }
-        client.sendDelayedCopyAtRandom(brokerId, request, version);
+        if (onFailure == null) {
+            client.sendDelayedCopyAtRandom(brokerId, request, version);
+        }
         client.<R>sendRequest(brokerId, request, version, response -> {
             if (response == null) {
                 // Stock clients do so after every disconnect.
@@ -55,7 +64,7 @@ final class CoordinatorClient {
             }
             if (response == null || RETRIABLE_ERRORS.contains(TransactionRequests.readError(response))) {
                 brokerId = -1;
-                actor.retryAfterBackoff(retry);
+                actor.retryAfterBackoff(onFailure == null ? retry : onFailure);
             } else {
                 callback.accept(response);
             }

@@ -14,6 +14,9 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
 /** An application with one transactional ID. During faults it starts new instances while the previous ones keep running. */
 public final class TransactionalActor extends ClientActor {
+    /** A coordinator relies on an unnamed client with this EndTxn version to leave its epoch after a failure, as KafkaJS does. */
+    public static final int KAFKAJS_END_VERSION = 1;
+
     private static final int MAX_PARTITION_COUNT = 3;
 
     final SimulatedCluster cluster;
@@ -21,6 +24,7 @@ public final class TransactionalActor extends ClientActor {
     final RegistrationLosses losses;
     final String transactionalId;
     final int protocolVersion;
+    final int endVersion;
     final TransactionRequests initialRequests;
     final List<TransactionAttempt> attempts = new ArrayList<>();
     private final List<TransactionalProducer> runningInstances = new ArrayList<>();
@@ -28,17 +32,19 @@ public final class TransactionalActor extends ClientActor {
     private boolean initializing;
     private long lastProgressMs;
 
+    /** {@code endVersion} is that of EndTxn. Version 5 selects the transaction protocol 2. */
     public TransactionalActor(
             SimulatedCluster cluster,
             Topic topic,
             TransactionChecker checker,
             RegistrationLosses losses,
-            int protocolVersion) {
+            int endVersion) {
         super(cluster, topic);
         this.cluster = cluster;
         this.checker = checker;
         this.losses = losses;
-        this.protocolVersion = protocolVersion;
+        this.endVersion = endVersion;
+        protocolVersion = endVersion < 5 ? 1 : 2;
         transactionalId = "processor" + protocolVersion;
         initialRequests =
                 TransactionRequests.createUninitialized(transactionalId, transactionalId + "-input", topic.name());

@@ -293,8 +293,17 @@ final class TransactionalProducer {
             owner.recordCommitRequest();
             owner.recordStartOffsets(actor::findVisibleStartOffset);
         }
+        Runnable leaveEpoch = () -> initProducer(() -> {});
+        if (actor.endVersion == TransactionalActor.KAFKAJS_END_VERSION && drawFault(4)) {
+            transactionCoordinator.sendAbandonedRequest(requests.createEnd(committed), actor.endVersion);
+            leaveEpoch.run();
+            return;
+        }
         this.<EndTxnResponseData>sendRequest(
-                transactionCoordinator, requests.createEnd(committed), actor.protocolVersion == 1 ? 2 : 5, response -> {
+                transactionCoordinator,
+                requests.createEnd(committed),
+                actor.endVersion,
+                response -> {
                     owner.recordOutcome(committed, "EndTxn with committed=" + committed + " was acknowledged");
                     if (committed) {
                         actor.recordProgress();
@@ -303,25 +312,39 @@ final class TransactionalProducer {
                         setIdentity(response.producerId(), response.producerEpoch());
                     }
                     onEnded.run();
-                });
+                },
+                actor.endVersion == TransactionalActor.KAFKAJS_END_VERSION ? leaveEpoch : null);
     }
 
-    /** Fencing is the only final error that a correct client may get (T4, T5). */
     private <R extends ApiMessage> void sendRequest(
             CoordinatorClient coordinator, ApiMessage request, int version, Consumer<R> onSuccess) {
+        sendRequest(coordinator, request, version, onSuccess, null);
+    }
+
+    /** Fencing is the only final error that a correct client may get (T4, T5). {@code onFailure} replaces the retries. */
+    private <R extends ApiMessage> void sendRequest(
+            CoordinatorClient coordinator,
+            ApiMessage request,
+            int version,
+            Consumer<R> onSuccess,
+            @Nullable Runnable onFailure) {
         client.setUnreliable(actor.faultsActive);
-        coordinator.<R>sendRequest(request, version, response -> {
-            Errors error = TransactionRequests.readError(response);
-            if (error == Errors.NONE) {
-                onSuccess.accept(response);
-            } else if (error == Errors.PRODUCER_FENCED
-                    || error == Errors.INVALID_PRODUCER_EPOCH
-                    || isRegistrationLost(error)) {
-                handleFencing();
-            } else {
-                throw new PromiseViolation("transaction", null, "error=" + error + " for request=" + request);
-            }
-        });
+        coordinator.<R>sendRequest(
+                request,
+                version,
+                response -> {
+                    Errors error = TransactionRequests.readError(response);
+                    if (error == Errors.NONE) {
+                        onSuccess.accept(response);
+                    } else if (error == Errors.PRODUCER_FENCED
+                            || error == Errors.INVALID_PRODUCER_EPOCH
+                            || isRegistrationLost(error)) {
+                        handleFencing();
+                    } else {
+                        throw new PromiseViolation("transaction", null, "error=" + error + " for request=" + request);
+                    }
+                },
+                onFailure);
     }
 
     /** A forced election of the offsets log fences its producers with this error. */

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -98,6 +99,21 @@ final class BucketReadTest {
 
         assertThat(tiered.connectLeader().listOffset(15)).isEqualTo("offset=15");
         assertThat(tiered.scenario.simulation.getNowMs() - startMs).isGreaterThan(4_000);
+    }
+
+    /** After the {@code request.timeout.ms} of config/clients, Java disconnects. It would repeat a request after a retriable error. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void timeLookupIsAnsweredWithinRecommendedRequestTimeout() {
+        long durationMs = runSetUp(() -> {
+            ClusterScenario scenario = createDroppedPartitions();
+            Objects.requireNonNull(scenario.cluster.findObjectStore()).setResponseDelayMs(500);
+            long startMs = scenario.simulation.getNowMs();
+            scenario.connectClient(A).callApi(createTimeLookup(0), 7);
+            return scenario.simulation.getNowMs() - startMs;
+        });
+
+        assertThat(durationMs).isLessThan(1_200);
     }
 
     @Test
@@ -220,8 +236,42 @@ final class BucketReadTest {
     }
 
     @Test
+    void concurrentReplaysDownloadEachBlockOnce() {
+        assertThat(measureConcurrentDownloadBytes(1_000)).isLessThan((PARTITION_COUNT + 1L) * BLOCK_VALUE_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void concurrentReplaysWithLongFetchIntervalsDownloadEachBlockOnce() {
+        assertThat(runSetUp(() -> measureConcurrentDownloadBytes(5_000)))
+                .isLessThan((PARTITION_COUNT + 1L) * BLOCK_VALUE_BYTES);
+    }
+
+    @Test
     void pausedConsumersDoNotSlowOtherReplay() {
         assertThat(measureReplayMs(10)).isLessThan(measureReplayMs(0) * 5 / 4);
+    }
+
+    /** Ten consumers replay two partitions each, and take turns. Each waits at least {@code fetchIntervalMs} between its requests. */
+    private static long measureConcurrentDownloadBytes(long fetchIntervalMs) {
+        ClusterScenario scenario = createDroppedPartitions();
+        long initialBytes = scenario.cluster.getCount("tiering_read_bytes_total");
+        List<KafkaTestClient> clients =
+                Stream.generate(() -> scenario.connectClient(A)).limit(10).toList();
+        List<Integer> unreadIndexes =
+                new ArrayList<>(IntStream.range(0, PARTITION_COUNT).boxed().toList());
+        for (int fetchCount = 0; !unreadIndexes.isEmpty(); fetchCount++) {
+            assertThat(fetchCount).isLessThan(1_000);
+            int clientIndex = fetchCount % clients.size();
+            List<Integer> partitionIndexes = unreadIndexes.stream()
+                    .filter(index -> index % clients.size() == clientIndex)
+                    .toList();
+            if (!partitionIndexes.isEmpty()) {
+                unreadIndexes.removeAll(fetchPartitions(scenario, clients.get(clientIndex), partitionIndexes));
+            }
+            scenario.runForMs(fetchIntervalMs / clients.size());
+        }
+        return scenario.cluster.getCount("tiering_read_bytes_total") - initialBytes;
     }
 
     /** Returns the duration of a replay that starts 5 s after the last Fetch of {@code pausedConsumerCount} other connections. */

@@ -75,8 +75,6 @@ final class StoreEvidenceTest {
         BROKER_IDS.forEach(brokerId -> scenario.getNode(brokerId).losePower());
         BROKER_IDS.forEach(scenario.cluster::startNode);
         scenario.waitUntil(() -> scenario.cluster.getRunningBrokers().size() == 3);
-        // A broker listens for a recovery only once all its shards have reported their disks.
-        scenario.runForMs(10);
         CompletableFuture<?> recovery = scenario.cluster.startRecovery(101, Set.of(), 300);
         scenario.waitUntil(recovery::isDone);
         assertThat(recovery).isCompleted();

@@ -144,6 +144,28 @@ final class TieredStorageTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void retryWithNewTimestampsGetsItsOriginalOffsetFromOver64BlocksBelowTheLocalStart() {
+        String result = Scenario.runSetUp(() -> {
+            TieredScenario tiered = new TieredScenario(DROPS);
+            tiered.produceBatches(20);
+            for (int blockIndex = 0; blockIndex < 70; blockIndex++) {
+                tiered.produceBatches(1);
+                tiered.awaitDrops(A);
+            }
+            tiered.awaitDrops(A, B, C);
+            tiered.scenario.runForMs(3_000);
+            KafkaTestClient retryingClient = tiered.connectLeader();
+            retryingClient.sendSoftwareName("sarama");
+            assertThat(retryingClient.produceBatch(0, TieredScenario.createBatch(100, sequence -> sequence)))
+                    .isEqualTo("offset=100");
+            return retryingClient.produceBatch(0, TieredScenario.createBatch(100, sequence -> sequence + 5_000));
+        });
+
+        assertThat(result).isEqualTo("offset=100");
+    }
+
+    @Test
     void consumersWhoseIndexPagesExceedTheCacheAllGetRecords() {
         TieredScenario tiered = new TieredScenario(DROPS);
         tiered.produceBatches(600);
