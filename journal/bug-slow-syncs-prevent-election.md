@@ -9,10 +9,13 @@ the next term. Its earlier requests also waited for a sync, and were sent after 
 `electsLeaderWhenSyncsTakeUpToTwoSeconds` missed that, since it kills the leader, and two voters cannot form this cycle.
 
 **Fix.** A voter yields from the grant until 100 ms after its sync, and checks that again when a pre-vote request is due to be sent. After learning of a higher term, it also yields during its sync and
-as long again, at most 3 s. This only drops pre-votes, which repeat, so it cannot affect safety.
+as long again while a responsive peer is syncing, at most 3 s. This only drops pre-votes, which repeat, so it cannot affect safety.
 
 The first rule alone was exact in the simulator, but the script failed one of two runs. A real candidate writes its term twice, so its sync took 3.5 s and the others' 2.5 s, and they competed before its requests arrived.
 Waiting for any syncing peer would end that too, but one hung disk would then delay every election. The voter's own sync time delays nothing on a healthy disk.
+
+That wait first ignored the peers. An independent tester, a model, stalled all disks for 3 s and killed the candidate, and the election took 3 s instead of 0.14 s (`doesNotWaitForKilledCandidateAfterAllDisksHaveStalled`).
+It still does if the candidate's disk stays stalled, since that looks like a slow sync.
 
 Milliseconds until the next activation, as the median and maximum of 40 simulated runs that end at 120 s:
 

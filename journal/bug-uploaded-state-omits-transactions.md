@@ -22,8 +22,11 @@ Its followers truncated to 55 and kept the records, which then belonged to the p
 **Regression.** Seed 91400926 took a backup in the 2 s before the review, and restored it. The leader adopted a limited pointer before its review, and such a pointer shows no outcomes, so the transaction
 stayed open until `cluster claim-bucket`. `PointerAdoption` now waits while a transaction that begins in the known pointer is open. `RestoredUploadedTransactionTest` fails without that.
 
+**Second regression.** An independent tester, a model, purged all records of a listed transaction. Its outcome was then unknown, and it blocked `read_committed` consumers until an operator ended it. If the uploads end in the last gap,
+`UploadedOutcome` now takes a transaction that the pointer does not list as aborted for committed (`transactionWhoseRecordsWereDeletedEndsWithoutOperator`).
+
 **Cost.** One GET for each leadership that continues uploads, and one more pass over the headers of uploaded batches. After such an election, `read_committed` consumers and uploads wait for the review.
 That needs a coordinator, so after the restore of a backup without `__consumer_offsets`, they wait until a client's first use creates it.
 
-**Still open,** by reading. A state omits a transaction whose uploaded records all precede the upgrade from 0.4.0 or a state that the bucket has lost, and all transactions if over 4,096 are open.
+**Still open.** That tester has shown the case of a lost state on real processes. A state omits a transaction whose uploaded records all precede the upgrade from 0.4.0 or a state that the bucket has lost, and all transactions if over 4,096 are open.
 A forced election from exactly such a state has the old fault.

@@ -15,7 +15,7 @@ import io.microraft.impl.state.RaftState;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongConsumer;
 
 /**
  * Decides when elections start, on the state thread. Heartbeats do not wait for the disk,
@@ -39,6 +39,7 @@ final class ElectionPolicy {
     private final Set<Integer> syncingPeerIds = new TreeSet<>();
     private int failedElectionCount;
     private long yieldDeadlineMs;
+    private long peerSyncDeadlineMs;
     private int awaitedSyncCount;
     private boolean requesterHasPriority;
 
@@ -155,7 +156,7 @@ final class ElectionPolicy {
                 && result.granted()
                 && (requesterHasPriority || !result.preVote())
                 && context.getLink(peerId).isResponsive()) {
-            yieldPastSync(_ -> intervalMs);
+            yieldDuringSync(_ -> yieldDeadlineMs = loop.getMonotonicMs() + intervalMs);
         }
         return !isSuppressedPreVote(message);
     }
@@ -183,7 +184,8 @@ final class ElectionPolicy {
         } else {
             yieldDeadlineMs = Math.max(yieldDeadlineMs, loop.getMonotonicMs() + intervalMs / 2);
             // The candidate of this term sends its requests after its own sync, which can be slower than this voter's.
-            yieldPastSync(syncMs -> Math.min(syncMs, (long) MAX_CANDIDATE_SYNC_INTERVALS * intervalMs));
+            yieldDuringSync(syncMs -> peerSyncDeadlineMs =
+                    loop.getMonotonicMs() + Math.min(syncMs, (long) MAX_CANDIDATE_SYNC_INTERVALS * intervalMs));
         }
     }
 
@@ -194,9 +196,7 @@ final class ElectionPolicy {
             if (state.role() != RaftRole.CANDIDATE || state.term() != term) {
                 return;
             }
-            if (remainingExtensions > 0
-                    && syncingPeerIds.stream()
-                            .anyMatch(id -> context.getLink(id).isResponsive())) {
+            if (remainingExtensions > 0 && isPeerSyncing()) {
                 scheduleElectionTimeout(term, remainingExtensions - 1);
             } else {
                 failedElectionCount++;
@@ -224,18 +224,22 @@ final class ElectionPolicy {
         }
     }
 
-    /** {@code extensionMs} maps the time until the pending writes were durable to the time to yield after that. */
-    private void yieldPastSync(LongUnaryOperator extensionMs) {
+    /** {@code onDurable} gets the milliseconds until the pending writes were durable. */
+    private void yieldDuringSync(LongConsumer onDurable) {
         long startMs = loop.getMonotonicMs();
         awaitedSyncCount++;
         context.store().runWhenDurable(() -> {
-            long nowMs = loop.getMonotonicMs();
             awaitedSyncCount--;
-            yieldDeadlineMs = Math.max(yieldDeadlineMs, nowMs + extensionMs.applyAsLong(nowMs - startMs));
+            onDurable.accept(loop.getMonotonicMs() - startMs);
         });
     }
 
     private boolean isYielding() {
-        return awaitedSyncCount > 0 || loop.getMonotonicMs() < yieldDeadlineMs;
+        long nowMs = loop.getMonotonicMs();
+        return awaitedSyncCount > 0 || nowMs < yieldDeadlineMs || (nowMs < peerSyncDeadlineMs && isPeerSyncing());
+    }
+
+    private boolean isPeerSyncing() {
+        return syncingPeerIds.stream().anyMatch(id -> context.getLink(id).isResponsive());
     }
 }

@@ -192,6 +192,26 @@ class FailoverTest {
         }
     }
 
+    @Test
+    void doesNotWaitForKilledCandidateAfterAllDisksHaveStalled() {
+        for (int seed = 0; seed < 10; seed++) {
+            TestQuorum quorum = TestQuorum.startVoters(new TestQuorum(seed, 5));
+            quorum.getSimulation().runForMs(1_000 + 7L * seed);
+            int leaderId = quorum.awaitLeaderId();
+            int term = quorum.getTerm(leaderId);
+            int candidateId = quorum.getOtherIds(leaderId).getFirst();
+            quorum.listNodeIds().forEach(id -> quorum.getNode(id).stallLoops("raft", 3_000));
+            quorum.getNode(leaderId).kill();
+            quorum.getSimulation().runForMs(2_000);
+            assertThat(quorum.getTerm(candidateId)).isEqualTo(term + 1);
+
+            quorum.getNode(candidateId).kill();
+            quorum.getSimulation().runForMs(1_700);
+
+            assertThat(quorum.findLeaderId()).as("leaderId with seed=%d", seed).isPositive();
+        }
+    }
+
     private static void pauseFollower(TestQuorum quorum, int leaderId, long pauseMs, long delayMs) {
         quorum.getNode(quorum.getOtherIds(leaderId).getFirst()).stallLoops("", pauseMs);
         quorum.getSimulation().runForMs(pauseMs + delayMs);

@@ -1,5 +1,6 @@
 package io.epochlog.replication.transaction;
 
+import io.epochlog.metadata.OffsetGaps;
 import io.epochlog.metadata.RemotePointer;
 import io.epochlog.replication.api.PartitionLeader;
 import io.epochlog.replication.api.RemoteLog;
@@ -25,7 +26,7 @@ enum UploadedOutcome {
         if (!pointer.isLimited() && open.firstOffset() < pointer.endOffset()) {
             if (pointer.abortMarkerOffsets().containsKey(open.producerId())) {
                 return ABORTED;
-            } else if (pointer.containsOffset(open.firstOffset())) {
+            } else if (pointer.containsOffset(open.firstOffset()) || endsInLastGap(pointer, leader.getGaps())) {
                 return COMMITTED;
             } else if (!pointer.isEmpty() && leader.getDeletedOffset() < pointer.endOffset()) {
                 // The pointer omits an abort whose records were all deleted before their upload.
@@ -40,5 +41,11 @@ enum UploadedOutcome {
                         && (pointer.isLimited() || pointer.endOffset() < localStartOffset)
                 ? UNKNOWN
                 : NOT_UPLOADED;
+    }
+
+    /** No transaction continues past a gap, so each record of an earlier one is then uploaded or deleted. If all are deleted, either outcome is right. */
+    private static boolean endsInLastGap(RemotePointer pointer, OffsetGaps gaps) {
+        return gaps.containsOffset(pointer.endOffset())
+                && gaps.skipForward(pointer.endOffset()) == gaps.getMinRecordOffset();
     }
 }

@@ -3,20 +3,24 @@ package io.epochlog.simulator.scenario;
 import static io.epochlog.simulator.scenario.Scenario.A;
 import static io.epochlog.simulator.scenario.Scenario.B;
 import static io.epochlog.simulator.scenario.Scenario.C;
-import static io.epochlog.simulator.scenario.TieredScenario.UPLOADS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.metadata.control.ControllerRequest;
 import io.epochlog.simulator.client.TransactionRequests;
 import io.epochlog.simulator.cluster.NodeSettings;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** S17: a forced leader continues from uploads that end before a transaction's marker, while its followers keep that transaction's records. */
 final class UploadedTransactionTest {
-    private final TransactionScenario producer =
-            new TransactionScenario(1, NodeSettings.FIXED_LEADERS, List.of(3, 4, C), UPLOADS);
+    private final TransactionScenario producer = new TransactionScenario(
+            1,
+            NodeSettings.FIXED_LEADERS,
+            List.of(3, 4, C),
+            Map.of("remote.storage.enable", "true", "undelete.retention.ms", "0"));
     private final TieredScenario tiered = new TieredScenario(producer.scenario);
     private final ClusterScenario scenario = tiered.scenario;
 
@@ -61,6 +65,33 @@ final class UploadedTransactionTest {
         scenario.runForMs(3_000);
         assertThat(scenario.getLog(scenario.getLeaderId()).getLogStartOffset()).isZero();
         assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void transactionWhoseRecordsWereDeletedEndsWithoutOperator() {
+        scenario.partitionNode(C, List.of(A, B));
+        producer.initProducer();
+        producer.writeValue(0, "deleted");
+        TransactionRequests firstRequests = producer.requests;
+        scenario.commitRecords(A, 1);
+        var _ = beginTransaction("second");
+        endTransaction(firstRequests, true);
+        // The coordinator forgets the outcome.
+        producer.initProducer();
+        producer.writeGroupOffset(1);
+        producer.endTransaction(false);
+        scenario.waitUntil(() -> tiered.getPointer().endOffset() == 2);
+        scenario.checker.getDeletionChecker().recordDeletionRequest(Scenario.PARTITION_ID, 1);
+        scenario.connectClient(A).deleteRecords(1);
+        scenario.waitUntil(() -> tiered.getPointer().startOffset() == 1);
+        scenario.runForMs(1_000);
+
+        scenario.forceElection(2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        scenario.runForMs(5_000);
+
+        assertThat(scenario.getLog(C).getTransactions().listOpenTransactions()).isEmpty();
     }
 
     private TransactionRequests beginTransaction(String transactionalId) {
