@@ -10,6 +10,7 @@ Seeds 930001600 and 930018386 are from [the previous campaign](seed-campaigns-0.
 | 930018386 | Uploads do not resume | [Fixed](bug-lost-dropped-object-stops-uploads.md) |
 | 940003424, 83300343 | P3: a consumer is told a divergence that is one or two records too early | [Fixed](bug-pruned-epoch-taken-for-abandoned.md), like seeds 930004834 and 930016356 |
 | 91400926 | InitProducerId times out after a restore | [Fixed](bug-uploaded-state-omits-transactions.md); a regression of the first row's fix |
+| 91500662 | A Produce request is refused for 30 s | **Open,** and new with the first row's fix. After a restore and a forced election from the bucket, a new producer got the ID and epoch of an uploaded open transaction, and began before the review. The review aborted and fenced it, and the simulated client repeats the refused batch instead of starting again. No record is affected |
 | 941003960 | P3: a consumer with epoch 1 is told 0 instead of 11 | **Open;** see below |
 | 930001600 | A `read_committed` consumer stays in an offset gap | The simulated consumer's error; see below |
 | 940001577, 941002654 | P5: partitions accept no write for 7 s | The simulator's sizes. A leadership return began just before the controllers' links were delayed by 600 ms. That seed retains 500 bytes of deltas, so each update was a snapshot of three chunks, each with a round trip of 1.2 s. It passes with the production size of 8 MiB from the congestion on. The second seed has the same timeline, and was not traced |
