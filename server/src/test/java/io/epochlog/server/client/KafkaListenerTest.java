@@ -2,8 +2,10 @@ package io.epochlog.server.client;
 
 import static io.epochlog.server.LoopFixture.runOnLoop;
 import static io.epochlog.server.LoopFixture.takeNext;
+import static io.epochlog.testkit.ExpectedFailures.runSetUp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.epochlog.kafka.connection.ClientConnection;
 import io.epochlog.kafka.connection.ClientListener;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @ParameterizedClass
@@ -133,6 +136,18 @@ class KafkaListenerTest {
             assertThat(takeNext(events)).isEqualTo("closed");
         }
         assertThat(connectPrincipal("User:first")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void twoPrincipalsLeaveConnectionsForOthers() throws Exception {
+        startListener(new ClientLimits(MIB, 100, 16 * MIB, LONG_TIMEOUT_MS, LONG_TIMEOUT_MS));
+        int admittedCount = 0;
+        for (int index = 0; index < 100; index++) {
+            String principal = index < 97 ? "User:first" : "User:second";
+            admittedCount += runSetUp(() -> assertDoesNotThrow(() -> connectPrincipal(principal))) ? 1 : 0;
+        }
+        assertThat(admittedCount).isLessThan(100);
     }
 
     @Test
