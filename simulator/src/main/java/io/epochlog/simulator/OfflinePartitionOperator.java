@@ -61,23 +61,29 @@ record OfflinePartitionOperator(SimulatedCluster cluster, ReplicaChecker checker
                         == state.isr().size();
     }
 
-    /** R4: returns whether each valid member has lost its log while the most complete replica was copying its compacted range. */
+    /** R4: returns whether each valid member has lost its log while every most complete replica was copying its compacted range. */
     private static boolean isPrefixSourceLost(
             PartitionId partitionId, PartitionState state, List<SimulatedBroker> brokers) {
         List<PartitionLog> logs = listLogs(partitionId, brokers);
         if (logs.size() != state.replicas().size() || state.isr().isEmpty()) {
             return false;
         }
-        PartitionLog highestLog = logs.getLast();
-        CompactionState compaction = highestLog.getCompaction().getState();
-        return compaction.point() > highestLog.getLogStartOffset()
-                && compaction.baseEpoch() < state.lastForcedEpoch()
-                && highestLog.getEndPosition().epoch() >= state.lastForcedEpoch()
+        return logs.stream()
+                        .filter(log ->
+                                log.getEndPosition().equals(logs.getLast().getEndPosition()))
+                        .allMatch(log -> isCopyingPrefix(log, state))
                 && brokers.stream()
                         .filter(broker -> state.isIsrUnknown()
                                 ? broker.getBrokerId() == state.isr().getFirst().brokerId()
                                 : state.hasValidMember(broker.getBrokerId()))
                         .allMatch(broker -> broker.node().getController().isLogLost(partitionId));
+    }
+
+    private static boolean isCopyingPrefix(PartitionLog log, PartitionState state) {
+        CompactionState compaction = log.getCompaction().getState();
+        return compaction.point() > log.getLogStartOffset()
+                && compaction.baseEpoch() < state.lastForcedEpoch()
+                && log.getEndPosition().epoch() >= state.lastForcedEpoch();
     }
 
     private void forceElection(PartitionId partitionId, int senderId) {

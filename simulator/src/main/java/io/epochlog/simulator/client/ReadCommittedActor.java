@@ -2,6 +2,7 @@ package io.epochlog.simulator.client;
 
 import io.epochlog.metadata.OffsetGap;
 import io.epochlog.metadata.PartitionId;
+import io.epochlog.metadata.PartitionState;
 import io.epochlog.metadata.Topic;
 import io.epochlog.simulator.check.CommittedLog;
 import io.epochlog.simulator.check.PromiseViolation;
@@ -32,6 +33,7 @@ public final class ReadCommittedActor extends ClientActor {
 
     private static final long MIN_DISTANCE_TO_NEXT_RECORD = 1_000_000;
 
+    private final SimulatedCluster cluster;
     private final PartitionId partitionId;
     private final CommittedLog committed;
     private final TransactionChecker checker;
@@ -46,6 +48,7 @@ public final class ReadCommittedActor extends ClientActor {
             CommittedLog committed,
             TransactionChecker checker) {
         super(cluster, topic);
+        this.cluster = cluster;
         this.partitionId = partitionId;
         this.committed = committed;
         this.checker = checker;
@@ -138,7 +141,11 @@ public final class ReadCommittedActor extends ClientActor {
 
     /** Returns whether a random seek has imitated a position of an abandoned history. The refusal of any other position is a stall. */
     private boolean hasSeekedIntoGap() {
+        PartitionState state = cluster.getImage().findPartition(partitionId);
+        OffsetGap restoreGap = state == null ? null : state.getGaps().findLastRestoreGap();
         return position == lastSeekOffset
+                && restoreGap != null
+                && position < restoreGap.endOffset()
                 && position >= OffsetGap.OFFSET_INCREMENT
                 && !committed.hasRecordsBetween(
                         position - MIN_DISTANCE_TO_PREVIOUS_RECORD, position + MIN_DISTANCE_TO_NEXT_RECORD);

@@ -357,6 +357,11 @@ final class RestoredHistoryTest {
         restorable.forceElection(ignoresUploads);
         restorable.awaitHealth();
 
+        // `quarantine restore` recognizes the replaced records by this name.
+        var leader = restorable.getCluster().getSimulation().getNode(restorable.findLeaderId());
+        assertThat(leader.getDisk().listFiles("quarantine/"))
+                .filteredOn(path -> path.contains("-replaced."))
+                .hasSize(ignoresUploads ? 0 : 1);
         if (!ignoresUploads) {
             assertThat(restorable.getCluster().getCount("storage_quarantines_total"))
                     .isPositive();

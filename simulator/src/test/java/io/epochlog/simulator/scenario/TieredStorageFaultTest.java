@@ -403,6 +403,9 @@ final class TieredStorageFaultTest {
 
         scenario.recoverBrokers(B);
 
+        // With this name, `quarantine restore` would append records that consumers have read.
+        assertThat(scenario.getNode(B).getDisk().listFiles("quarantine/"))
+                .noneMatch(path -> path.contains("-replaced."));
         assertThat(scenario.listQuarantinedRanges(B))
                 .hasSize(10)
                 .first()
