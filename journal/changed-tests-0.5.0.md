@@ -172,11 +172,39 @@ Each was read for timing dependence, and run on four cores that the other runs s
 
 ## The checks that were still weaker
 
-No second reader has checked these changes.
-
 | Check | Change | Result |
 |---|---|---|
 | `StoreEvidenceTest.recoveryDuringMoveLosesNothing` | The delay is removed, so the test is that of 0.4.0 | It passes, also with 55 delays from 0 to 108 ms in place of its seven |
 | EndTxn version 1 | Seeds from 81,000,000 send it as KafkaJS does: once, at times delayed, and followed by a new epoch after a failure. Other seeds keep their schedules, and `CampaignTest` runs 16 of these | 200 seeds pass. An unnamed client that repeats it, as in the seeds of 0.4.0, stays an expected failure of `LateRequestScenarioTest` |
 | The limit of 5 s on a shared connection | `SharedConnectionFailoverTest`; the committers of the seeds still reconnect | It holds after a kill. After a freeze it [does not](bug-refused-commit-delays-failover.md) |
 | Promise check: KafkaJS's consumers | The history names each fault of a group's coordinator, and the exemption lasts only until the consumer has read the records of that time | `single-faults` passes. `test_checker.py` has four cases for it |
+
+## A fourth independent review
+
+A reader who wrote none of the changes compared the tests of bc3f611d with those of commit **137d7c7e**, the last one read. The verdicts are by reading, unless they name a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReadCommittedActor` | Restarts at offset 0 if its own random seek is refused far from every record | The old client was wrong, since that refusal is documented. But the replacement was **WEAKER**: it also accepted a refusal in a partition without a restore gap. The position must now be below the end of such a gap. With that, seed 930001600 takes the branch and passes on 04825288; its schedule has since changed |
+| `OfflinePartitionOperator` | Also forces an election if the highest log is a partial copy and every valid member has lost its log | Follows an [intended wait](bug-half-copied-prefix-becomes-source.md), which two scenarios assert. Slightly **WEAKER**: it could also act beside a whole copy at the same position, which must lead by itself. Every log at that position must now be partial. On d5778c06, the 400 seeds of CI that can be compacted pass, and none reaches this case |
+| `CompactionChecker` | Compares replicas only if no commit came between their reads | The old check was wrong. As strict: the comparison is unchanged, the reads are repeated, and a timeout fails the seed |
+| `ReplacedRecordsTest` | A file's name selects the replaced records, instead of a restore gap and the topic's uploads | Follows an intended change, and both names are tested with and without a gap. **WEAKER** coverage: the test supplied the name, and none checked which files a broker names so. `RestoredHistoryTest.operatorChooses…` and `TieredStorageFaultTest.followerQuarantinesUnchecked…` now do |
+| `TlsFilesTest.authorityOfClientExpires…` | The renewal keeps the key | The old test asserted the bug: another key renewed an authority. As strict, and a new test requires the opposite for that case |
+| Promise check: KafkaJS's consumers | Exempt only from their coordinator's failure until they have caught up | Stricter: every exempt delay was exempt before. The four new cases of `test_checker.py` were run; no scenario was |
+| `TransactionalProducer`, `CoordinatorClient`, `CommitterActor` | EndTxn version 1 in a range of seeds; shared connections in one test | Further cases, with the same checks. Seeds 81,000,000 to 81,999,999 no longer send version 2; all others do |
+| `StoreEvidenceTest` | No delay before the recovery | Restored |
+| Mutation `S19_RESTORE_REUSES_OFFSETS` | Overrides `isRecoveryPending` | The same mutant: both overrides make the same condition return early |
+| `RestoredTailTest`, `LostLogRecoveryTest`, `NewReplicaRecoveryTest`, `RestoredHistoryTest` | Set-ups assert more; one expected failure passes; further cases | Stricter |
+| `UploadedTransactionTest` (new, then edited) | Its topic hides no deleted records | As strict: the earlier case deletes none |
+| Script `deleted-key-returns-after-forced-leader-restarts` | Two further options | As strict: the other runs are unchanged |
+| Other tests and fixtures | Additions, signatures and extracted set-ups | As strict |
+
+Each new expected failure was run. It fails in its last assertion, with the value that its bug predicts.
+`KnownClientIssuesTest.librdkafkaSurvives…` would accept any exception of the producer, and needs its defect to show within 50 s; all its runs ended with the fatal error.
+
+Each new test with real threads, sockets or processes was read for timing dependence, and run on two busy cores. None failed unexpectedly.
+
+| Tests | Runs |
+|---|---|
+| The three new passing ones of `KafkaListenerTest`, with each transport; the new or changed ones of `FrozenConnectionsTest` and `TlsFilesTest` | 20 |
+| `KafkaListenerTest.twoPrincipals…`, with each transport; `KnownClientIssuesTest.librdkafkaSurvives…` | 10 |

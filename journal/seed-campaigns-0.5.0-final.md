@@ -26,7 +26,7 @@ During faults, `ReadCommittedActor` seeks to a random earlier offset. After two 
 `POLICY_VIOLATION`, as [documented](../docs/internals/epochs.md#positions-of-an-abandoned-history) and as `RestoredHistoryTest` requires, and the consumer repeated that Fetch forever.
 The first guess, a filler of compaction that spans the gap, was wrong.
 
-It now starts again from offset 0 after that error, but only if its own random seek chose the position, and the checker's log has no record within the documented distances of it.
+It now starts again from offset 0 after that error, but only if its own random seek chose a position below the end of a restore gap, and the checker's log has no record within the documented distances of it.
 A refusal of any other position still fails the seed.
 
 ## Seed 941003960
