@@ -13,7 +13,6 @@ import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -67,19 +66,15 @@ final class CompactedOpenTransactionTest {
 
     /** The search for the marker waits for the outcome of the open transaction too. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void fetchSucceedsIfCheckpointSeparatesBatchFromItsMarker() {
-        Errors error = Scenario.runSetUp(() -> {
-            // A broker's first checkpoint follows its first batch.
-            abortAfterNextTransactionBegins();
+        // A broker's first checkpoint follows its first batch.
+        abortAfterNextTransactionBegins();
 
-            var response = (FetchResponseData) scenario.connectClient(A)
-                    .callApi(ReadCommittedActor.createFetch(Scenario.PARTITION_ID, 0, 1 << 20), 17);
-            return Errors.forCode(
-                    response.responses().getFirst().partitions().getFirst().errorCode());
-        });
+        var response = (FetchResponseData) scenario.connectClient(A)
+                .callApi(ReadCommittedActor.createFetch(Scenario.PARTITION_ID, 0, 1 << 20), 17);
 
-        assertThat(error).isEqualTo(Errors.NONE);
+        assertThat(response.responses().getFirst().partitions().getFirst().errorCode())
+                .isZero();
     }
 
     private void abortAfterNextTransactionBegins() {

@@ -74,6 +74,7 @@ final class AbortSearch {
         } else if (compacted && offset >= log.getStoredLog().getEndOffset()) {
             // A repair can bring back a transaction's batches that had left the leader's log when this replica fetched
             // its marker.
+            readCount++;
             index.visitCachedEvents(offset, event -> {
                 applyEvent(event);
                 return undecidedCount > 0;
