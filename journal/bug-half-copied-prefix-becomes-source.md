@@ -66,3 +66,12 @@ So an election excludes copying replicas without a fallback, and a repair asks a
 A damaged batch waits for a member that is down; if that never returns, the leader needs a restart and a forced election.
 
 **Still open, by reading.** A replica reports no copy until it has the epoch of the *last* forced election. If a second forced leader is lost before that, a range that was partly copied from the first can win.
+
+## The next tester's four
+
+| Script | Cause | Result |
+|---|---|---|
+| `interrupted-second-election-elects-partial-copy` | As above, but the second forced leader was only restarted | Fixed: among equal logs without the last forced epoch, a valid member wins (`secondForcedElectionPrefersWholePrefix`) |
+| `forced-election-after-recovery-elects-partial-copy` | With an unknown ISR, a forced election fell back to all reports if the partial copy was longest | Fixed: it first falls back to the whole ones, and the longer tail goes to quarantine (`longerUncommittedTailElectsNoPartlyCopiedPrefix`) |
+| `repair-awaits-lost-member`, a regression | Brokers do not know that a member is declared lost, so the repair keeps waiting for it | Open. The rule stays, because the repair that it prevents loses records |
+| `operations-after-forced-election` with nodes on 0.4.0 | Only two upgraded brokers can tell that a copy is partial | Open; upgrade before forcing an election |

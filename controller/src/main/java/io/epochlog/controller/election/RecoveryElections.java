@@ -272,11 +272,7 @@ public final class RecoveryElections {
             return candidates;
         }
         PartitionState partition = batch.getPartition(partitionId);
-        List<Report> wholeReports = candidates.stream()
-                .filter(report -> !report.copyingPrefix()
-                        && (report.position().epoch() >= partition.lastForcedEpoch()
-                                || hasWholePrefix(partition, report.sender(), report.logLost())))
-                .toList();
+        List<Report> wholeReports = listWholeReports(partition, candidates);
         if (!partition.isIsrUnknown()
                 && wholeReports.stream()
                         .anyMatch(report -> Credibility.isCredible(
@@ -293,6 +289,14 @@ public final class RecoveryElections {
                 .toList();
     }
 
+    private static List<Report> listWholeReports(PartitionState partition, List<Report> candidates) {
+        return candidates.stream()
+                .filter(report -> !report.copyingPrefix()
+                        && (report.position().epoch() >= partition.lastForcedEpoch()
+                                || hasWholePrefix(partition, report.sender(), report.logLost())))
+                .toList();
+    }
+
     /** R8: the highest position wins, credible or not, because it includes everything that a lower one has committed. */
     private BrokerIncarnation selectHighest(WriteBatch batch, PartitionState partition, List<Report> validReports) {
         LogPosition highest =
@@ -300,6 +304,14 @@ public final class RecoveryElections {
         List<Report> highestReports = validReports.stream()
                 .filter(report -> report.position().equals(highest))
                 .toList();
+        List<Report> wholeReports = highestReports.stream()
+                .filter(report -> hasWholePrefix(partition, report.sender(), report.logLost()))
+                .toList();
+        // R4: a log without the last forced epoch does not report that it still copies an earlier forced leader's
+        // range.
+        if (highest.epoch() < partition.lastForcedEpoch() && !partition.isIsrUnknown() && !wholeReports.isEmpty()) {
+            highestReports = wholeReports;
+        }
         // S19: after a recovery, only a continuous log can lead without the bucket.
         boolean prefersContinuous =
                 partition.hasRecoveredMember() && highestReports.stream().anyMatch(Report::continuous);
@@ -404,6 +416,12 @@ public final class RecoveryElections {
         } else {
             List<Report> candidates = listForcedCandidates(batch, partitionId, validReports);
             List<Report> wholeCandidates = excludePrefixCopies(batch, partitionId, candidates);
+            if (wholeCandidates.isEmpty()) {
+                // The longer tail of a partial copy goes to quarantine, whereas the records that it lacks would not.
+                wholeCandidates = listWholeReports(partition, candidates).stream()
+                        .filter(report -> !report.logLost())
+                        .toList();
+            }
             leader = selectHighest(batch, partition, wholeCandidates.isEmpty() ? candidates : wholeCandidates);
         }
         batch.addCommitCallback(() -> LOG.warn(

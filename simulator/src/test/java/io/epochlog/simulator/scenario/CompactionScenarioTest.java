@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -379,16 +380,21 @@ final class CompactionScenarioTest {
         assertAllReplicasRegainRecord();
     }
 
-    @Test
-    void secondForcedElectionPrefersWholePrefix() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondForcedElectionPrefersWholePrefix(boolean interrupted) {
         forceLeaderWithRecordThatOthersHaveCompacted();
         beginPrefixCopy(A);
         List.of(A, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
         scenario.startBrokers(A, C);
         scenario.runForMs(3_000);
+        scenario.getNode(C).stallLoops("wal", interrupted ? 500 : 0);
 
         assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
                 .isInstanceOf(ControllerReply.Success.class);
+        if (interrupted) {
+            scenario.getNode(C).losePower();
+        }
 
         assertAllReplicasRegainRecord();
     }
@@ -404,8 +410,9 @@ final class CompactionScenarioTest {
         assertAllReplicasRegainRecord();
     }
 
-    @Test
-    void longerUncommittedTailElectsNoPartlyCopiedPrefix() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longerUncommittedTailElectsNoPartlyCopiedPrefix(boolean losesControllers) {
         forceLeaderWithRecordThatOthersHaveCompacted();
         admitFollower(B);
         commitRecords(C, "b=0");
@@ -417,6 +424,17 @@ final class CompactionScenarioTest {
         assertThat(readRecords(A)).doesNotContain("a=1");
         assertThat(scenario.getLog(C).getDurablePosition().offset()).isEqualTo(endOffset);
         List.of(A, B, C).forEach(brokerId -> scenario.getNode(brokerId).losePower());
+        if (losesControllers) {
+            scenario.cluster.restoreControllers(Map.of());
+            List.of(A, B, C).forEach(scenario.cluster::startNode);
+            scenario.runForMs(500);
+            scenario.waitUntil(scenario.cluster.startRecovery(101, Set.of(), 300)::isDone);
+            scenario.cluster.endRecovery();
+            scenario.runForMs(5_000);
+            scenario.declareStopped(A);
+            assertThat(scenario.callController(A, new ControllerRequest.ForceElection(Scenario.PARTITION_ID, -1)))
+                    .isInstanceOf(ControllerReply.Success.class);
+        }
 
         assertAllReplicasRegainRecord();
     }
