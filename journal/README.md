@@ -368,11 +368,13 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [The earliest offset of `__consumer_offsets` decreases in a failover](bug-offsets-topic-earliest-offset-decreases.md)
 - [One user could use all connections or group memory](bug-one-user-exhausts-broker.md)
 - [Repair refused the only copy of a batch](bug-only-copy-refused-after-partial-repair.md)
+- [An open transaction blocked reads of earlier records in a compacted partition](bug-open-transaction-blocks-abort-search.md)
 - [`transaction abort` did not fence a Java 4.x producer](bug-operator-abort-does-not-fence.md)
 - [A reassignment throttled an original replica](bug-original-replica-throttled.md)
 - [Slow disks failed brokers and shrank ISRs](bug-overloaded-slow-disks.md)
 - [A partly stored retry was acknowledged at wrong offsets (D6)](bug-partial-retry-at-wrong-offsets.md)
 - [A compaction pass completed after its log had adopted a lower point](bug-pass-completes-after-point-decreases.md)
+- [A pass between two parts of a prefix copy kept superseded records for good](bug-pass-during-prefix-copy.md)
 - [A position in a deleted topic survived a migration or a custom assignor's rebalance](bug-position-retained-through-migration.md)
 - [`topic alter` deleted dropped records without asking](bug-preview-misses-dropped-records.md)
 - [`produce` expired its own backlog](bug-produce-expires-backlog.md)

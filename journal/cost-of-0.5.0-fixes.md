@@ -20,3 +20,14 @@ Two later comparisons, each of three alternating runs with the same command, als
 | `20c1e554`, with the fixes of stalls and access | 55.0, 51.9, 55.4 | 121, 104, 120 | 29, 3, 25 |
 
 The last medians are 55.0 µs against 53.3, which is 3% more and within the spread. Both figures follow the withheld time.
+
+## With a killed broker
+
+`bench/run-target failover --set duration_s=50`, with two cores per broker; `28a120c7` and `d5778c06` alternated three times. Every run verified all 3,630,276 records.
+
+| Build | Broker CPU per message, µs | Longest stall, s | CPU time that the host withheld, s |
+|---|---|---|---|
+| 0.4.0 | 63.4, 60.5, 67.2 | 6.3, 3.8, 1.1 | 894, 1,124, 758 |
+| With the fixes | 54.8, 58.5, 63.5 | 3.5, 1.7, 1.9 | 1,338, 1,260, 1,008 |
+
+No cost shows, and no gain either: the host disturbed every run, the new build's more, and that lowers the CPU time. At about equal withheld time the figures are 60.5 to 63.4 against 63.5. Every run missed the p99 of 100 ms.

@@ -89,3 +89,13 @@ Every client machine had a stall of at least 28 s in the new build's steady minu
   [The same build with CUBIC](fleet-runs-0.5.0/0.5.0-cubic.txt) had a p99 of 3.5 to 4.5 s in the steady minute, 4,577 ISR changes and no false failure. But its p99 over the whole run was 7.6 s, and its longest stall 91 s. One run cannot separate that from the hypervisors.
 - No broker closed connections for memory, with either build.
 - **Lead:** a broker whose inbound link or reading is slow reports no wait, and sheds nothing. Light producers do not yet report what they wait for, as consumers do; add that first.
+
+## The rows on one machine
+
+Three alternating runs each on 32 cores, with all records verified. The longest stall, in seconds:
+
+| `bench/fleet/run-target` | 0.4.0 | New | Target | What stands in the way |
+|---|---|---|---|---|
+| `rack` | 14.2, 11.7, 10.9 | 11.3, 12.1, 40.6 | 5 | The machine is saturated; the host disturbed the last run |
+| `coordinator` | 5.6, 26.3, 4.3 | 4.4, 3.9, 2.4 | 2 | Not traced. The host disturbed the old runs more, so this shows no gain |
+| `rolling-restart` (`bc3f611d`) | 9.0, 10.2, 6.6 | 8.3, 5.8, 5.0 | 2 | Not traced. Ten JVMs start at a time on a machine that averages 22 busy cores, and the p99 of partitions away from one restarted broker is 3.5 to 4.9 s too |

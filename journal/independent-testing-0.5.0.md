@@ -92,4 +92,22 @@ The earlier 124 refusals in a power-loss campaign came from that harness, which 
 | Clients (`client-fixes`) | 2: librdkafka consumers stopped for good (that fix was undone); a reset can crash KafkaJS (open) | 1: the manual's error for librdkafka's valid records |
 
 Each bug's entry has its result. The fixes of these finds were checked with the testers' scripts, and have had no tester of their own.
-Seed 91100077 fails since these changes, and passes before them, which may only be its schedule: a restored tiered partition starts at its leader's local start, above that of another replica. It is not diagnosed.
+Seed 91100077 fails since these changes, and passes before them, which may only be its schedule: a restored tiered partition starts at its leader's local start, above that of another replica ([diagnosis](bug-restore-starts-at-highest-local-start.md)).
+
+## Fourth testers
+
+| Part | Fixed | Open | Held |
+|---|---|---|---|
+| The core (`core-4`) | [Five losses](bug-half-copied-prefix-becomes-source.md) in compacted topics after a forced election | [Missed keys](bug-consumer-misses-keys-after-forced-election.md) after a restore, [a fatal abort](bug-librdkafka-abort-is-fatal.md) as on Kafka, [a seek](bug-tail-seek-refused-in-restore-gap.md) | Five controllers with power losses; 42 forced elections, recoveries and restores |
+| Clients (`clients-3`) | [First members](bug-first-members-exceed-offset-memory.md), [two lockouts](bug-reserve-ends-at-failover.md), [expired authorities](bug-expired-authority-matched-by-name.md) | [An admin call's conflict with itself](bug-repeated-admin-call-conflicts-with-itself.md); a lockout by growing subscriptions | Exactly-once Streams and Connect with quotas and faults |
+| The operator's tools (`operator-4`) | [Three wrong restores from quarantine](bug-quarantine-omits-replaced-records.md), [a needless purge](bug-filling-disk-purges-bucket.md), [an open transaction](bug-transaction-open-after-ignored-uploads.md) | An aborted transaction among the `UNCERTAIN` records, [a wrong lag](bug-adopted-gap-counts-as-records.md) | Upgrades, rollbacks and finalizations from all four formats |
+
+## Testers of the fourth fixes
+
+| Fixes | Regressions | Incomplete fixes and older bugs |
+|---|---|---|
+| Limits, quarantine and clients (`limit-and-quarantine-fixes`) | None; one fix was needless, and was undone | 3: idle connections of the second largest user (fixed), a KafkaJS stall, a quarantine on one replica only |
+| Controllers and uploads (`controller-fixes`) | 3: [a loss](bug-recovery-on-unmounted-directories.md) (that fix was undone), a slower election (fixed for a dead candidate), a blocked `read_committed` consumer (fixed) | 1: [a wrong outcome](bug-uploaded-state-omits-transactions.md) after a lost state object |
+| Elections in compacted topics (`compaction-fixes`) | 1: a repair that waits for a lost member (open) | 4: two more elections of a partial copy (fixed), the same beside 0.4.0, an incomplete `cluster verify` |
+
+Each of the last three groups of testers found losses after a forced election in a compacted topic, and after a restore. More are likely there.
