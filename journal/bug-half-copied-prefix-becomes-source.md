@@ -11,7 +11,7 @@ although the forced leader had the newer value and the tombstone. Those were ack
 
 **Cost.** After a forced election, a compacted partition refuses writes until one follower has copied that range, as after a rebuild.
 
-**Tests.** `CompactionScenarioTest.followerJoinsOnlyAfterCopyingForcedLeadersPrefix`, with `PrefixCopyMutationTest`; 1,200 seeds from 75,500,000 passed.
+**Tests.** `PrefixCopyScenarioTest.followerJoinsOnlyAfterCopyingForcedLeadersPrefix`, with `PrefixCopyMutationTest`; 1,200 seeds from 75,500,000 passed.
 
 ## Regressions
 
@@ -65,7 +65,8 @@ So an election excludes copying replicas without a fallback, and a repair asks a
 **Costs.** If the forced leader fails before a follower has joined, the earlier members are not proven, so the election waits for it or for `broker declare-lost`.
 A damaged batch waits for a member that is down; if that never returns, the leader needs a restart and a forced election.
 
-**Still open, by reading.** A replica reports no copy until it has the epoch of the *last* forced election. If a second forced leader is lost before that, a range that was partly copied from the first can win.
+**Still open.** A replica reports no copy until it has the epoch of the *last* forced election. If a second forced leader is lost before that, a range that was partly copied from the first can win.
+`partlyCopiedPrefixDoesNotLeadAfterSecondForcedLeaderLosesItsDisk` is expected to fail: once that leader returns with an empty disk, the partial copy leads without an operator's choice. Only the simulator has shown this.
 
 ## The next tester's four
 
@@ -75,3 +76,7 @@ A damaged batch waits for a member that is down; if that never returns, the lead
 | `forced-election-after-recovery-elects-partial-copy` | With an unknown ISR, a forced election fell back to all reports if the partial copy was longest | Fixed: it first falls back to the whole ones, and the longer tail goes to quarantine (`longerUncommittedTailElectsNoPartlyCopiedPrefix`) |
 | `repair-awaits-lost-member`, a regression | Brokers do not know that a member is declared lost, so the repair keeps waiting for it | Open. The rule stays, because the repair that it prevents loses records |
 | `operations-after-forced-election` with nodes on 0.4.0 | Only two upgraded brokers can tell that a copy is partial | Open; upgrade before forcing an election |
+
+`repairDoesNotAwaitMemberThatIsDeclaredLost` is expected to fail: after 60 s the lost member is still in the ISR, and the replica with the intact batch is not.
+A restart of the leader alone changes nothing, but a forced election of the same broker is then accepted. The batch is repaired, that replica joins, and no record is lost; the offsets get a second gap
+(`restartAndForcedElectionEndWaitForLostMember`, in the simulator only). The repair then uses the earlier replica's copy, so a damaged record that this replica had compacted would, by reading, be lost.

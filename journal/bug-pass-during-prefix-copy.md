@@ -9,4 +9,4 @@ The successor then came from a source that had cleaned that far, so the follower
 
 **Rejected.** Running no pass during a copy: a follower that is behind its source's horizon needs one before it may copy.
 
-**Test.** `CompactionScenarioTest.passDuringPrefixCopyIsRepeated`.
+**Test.** `PrefixCopyScenarioTest.passDuringPrefixCopyIsRepeated`.

@@ -16,6 +16,7 @@ Waiting for any syncing peer would end that too, but one hung disk would then de
 
 That wait first ignored the peers. An independent tester, a model, stalled all disks for 3 s and killed the candidate, and the election took 3 s instead of 0.14 s (`doesNotWaitForKilledCandidateAfterAllDisksHaveStalled`).
 It still does if the candidate's disk stays stalled, since that looks like a slow sync.
+`doesNotWaitForStalledCandidateAfterAllDisksHaveStalled` is expected to fail: a leader is active 2,954 ms after the other disks have resumed.
 
 Milliseconds until the next activation, as the median and maximum of 40 simulated runs that end at 120 s:
 

@@ -27,6 +27,10 @@ stayed open until `cluster claim-bucket`. `PointerAdoption` now waits while a tr
 
 **Cost.** One GET for each leadership that continues uploads, and one more pass over the headers of uploaded batches. After such an election, `read_committed` consumers and uploads wait for the review.
 That needs a coordinator, so after the restore of a backup without `__consumer_offsets`, they wait until a client's first use creates it.
+`RestoredUploadedTransactionTest.consumerProceedsAfterRestoreOfBackupWithoutOffsetsTopic` is expected to fail: the stable offset is still 0 after 60 s.
+Starting a producer with an unrelated transactional ID ends the wait, with the uploaded outcome (`transactionEndsOnceOffsetsTopicExists`).
 
 **Still open.** That tester has shown the case of a lost state on real processes. A state omits a transaction whose uploaded records all precede the upgrade from 0.4.0 or a state that the bucket has lost, and all transactions if over 4,096 are open.
 A forced election from exactly such a state has the old fault.
+`UploadedTransactionTest.abortedRecordStaysHiddenAfterLossOfStateObject` is expected to fail: the forced leader hides the aborted record, and its successor delivers it.
+`Uploader.loadTransactions` takes the lost state for one without transactions, and each later state inherits that. A fix must derive the list from the leader's log or the uploaded batches.

@@ -2,6 +2,7 @@ package io.epochlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.testkit.ExpectedFailures;
 import io.epochlog.testkit.Simulation;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Availability with the default timeouts, in virtual time. */
 class FailoverTest {
@@ -210,6 +212,31 @@ class FailoverTest {
 
             assertThat(quorum.findLeaderId()).as("leaderId with seed=%d", seed).isPositive();
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void doesNotWaitForStalledCandidateAfterAllDisksHaveStalled() {
+        long outageMs = ExpectedFailures.runSetUp(() -> {
+            TestQuorum quorum = TestQuorum.startVoters(new TestQuorum(0, 5));
+            Simulation simulation = quorum.getSimulation();
+            simulation.runForMs(1_000);
+            int leaderId = quorum.awaitLeaderId();
+            int term = quorum.getTerm(leaderId);
+            int candidateId = quorum.getOtherIds(leaderId).getFirst();
+            quorum.listNodeIds()
+                    .forEach(id -> quorum.getNode(id).stallLoops("raft", id == candidateId ? 60_000 : 3_000));
+            quorum.getNode(leaderId).kill();
+            simulation.runForMs(3_000);
+            assertThat(quorum.getTerm(candidateId)).isEqualTo(term + 1);
+            long startMs = simulation.getNowMs();
+            assertThat(quorum.awaitLeaderId()).isNotEqualTo(candidateId);
+            return simulation.getNowMs() - startMs;
+        });
+
+        assertThat(outageMs)
+                .as("ms from the end of the other voters' stall to the activation")
+                .isLessThan(700);
     }
 
     private static void pauseFollower(TestQuorum quorum, int leaderId, long pauseMs, long delayMs) {

@@ -23,7 +23,7 @@ final class PrefixCopyMutationTest {
         assertThatThrownBy(ScenarioMethods.prepareMethod(
                         MUTANTS,
                         MUTATION_NAME,
-                        "io.epochlog.simulator.scenario.CompactionScenarioTest",
+                        "io.epochlog.simulator.scenario.PrefixCopyScenarioTest",
                         "followerJoinsOnlyAfterCopyingForcedLeadersPrefix"))
                 .cause()
                 .hasMessageContaining("the member's base epoch");

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S17: a forced leader continues from uploads that end before a transaction's marker, while its followers keep that transaction's records. */
 final class UploadedTransactionTest {
@@ -28,43 +29,25 @@ final class UploadedTransactionTest {
     @ParameterizedTest(name = "committed={0}, uploadsAgain={1}")
     @CsvSource({"true, false", "false, false", "true, true", "false, true"})
     void allReplicasKeepUploadedOutcomeAfterNextTransaction(boolean committed, boolean uploadsAgain) {
-        scenario.partitionNode(C, List.of(A, B));
-        producer.initProducer();
-        producer.writeValue(0, "first");
-        TransactionRequests firstRequests = producer.requests;
-        TransactionRequests secondRequests = beginTransaction("second");
-        var _ = beginTransaction("third");
-        // The open transactions hold the stable offset, and so the uploads, below the first one's marker.
-        endTransaction(firstRequests, committed);
-        scenario.waitUntil(() -> tiered.getPointer().endOffset() == 1);
-        if (uploadsAgain) {
-            scenario.getNode(A).kill();
-            scenario.startBrokers(A);
-            scenario.waitUntil(() -> scenario.getLeaderId() == B);
-            endTransaction(secondRequests, false);
-            scenario.waitUntil(() -> tiered.getPointer().endOffset() == 2);
-        }
-        scenario.runForMs(1_000);
-        assertThat(scenario.getLog(C).getLogEndOffset()).isZero();
-
-        scenario.forceElection(uploadsAgain ? 3 : 2, C, A, B);
-        scenario.simulation.getNetwork().unblockAllLinks();
-        scenario.recoverBrokers(A, B);
-        // The leader reviews its open transactions meanwhile.
-        scenario.runForMs(3_000);
-        producer.requests = firstRequests;
-        producer.initProducer();
-        producer.writeValue(0, "next");
-        producer.endTransaction(!committed);
-        scenario.runForMs(3_000);
+        runNextTransactionAfterForcedElection(committed, uploadsAgain, false);
 
         List<String> expectedValues = List.of(committed ? "first" : "next");
         assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
-        scenario.callController(C, new ControllerRequest.SetDraining(C, true));
-        scenario.waitUntil(() -> scenario.getLeaderId() == A || scenario.getLeaderId() == B);
-        scenario.runForMs(3_000);
-        assertThat(scenario.getLog(scenario.getLeaderId()).getLogStartOffset()).isZero();
+        moveLeadershipToFollower();
         assertThat(producer.readCommitted(0)).isEqualTo(expectedValues);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void abortedRecordStaysHiddenAfterLossOfStateObject() {
+        List<String> values = Scenario.runSetUp(() -> {
+            runNextTransactionAfterForcedElection(false, true, true);
+            assertThat(producer.readCommitted(0)).containsExactly("next");
+            moveLeadershipToFollower();
+            return producer.readCommitted(0);
+        });
+
+        assertThat(values).containsExactly("next");
     }
 
     @Test
@@ -92,6 +75,50 @@ final class UploadedTransactionTest {
         scenario.runForMs(5_000);
 
         assertThat(scenario.getLog(C).getTransactions().listOpenTransactions()).isEmpty();
+    }
+
+    private void runNextTransactionAfterForcedElection(boolean committed, boolean uploadsAgain, boolean losesState) {
+        scenario.partitionNode(C, List.of(A, B));
+        producer.initProducer();
+        producer.writeValue(0, "first");
+        TransactionRequests firstRequests = producer.requests;
+        TransactionRequests secondRequests = beginTransaction("second");
+        var _ = beginTransaction("third");
+        // The open transactions hold the stable offset, and so the uploads, below the first one's marker.
+        endTransaction(firstRequests, committed);
+        scenario.waitUntil(() -> tiered.getPointer().endOffset() == 1);
+        if (uploadsAgain) {
+            scenario.getNode(A).kill();
+            if (losesState) {
+                scenario.checker.getBucketChecker().setSuspended(true);
+                assertThat(tiered.listKeys(".state")).isNotEmpty().allSatisfy(tiered.bucket.getObjects()::remove);
+            }
+            scenario.startBrokers(A);
+            scenario.waitUntil(() -> scenario.getLeaderId() == B);
+            endTransaction(secondRequests, false);
+            scenario.waitUntil(() -> tiered.getPointer().endOffset() == 2);
+        }
+        scenario.runForMs(1_000);
+        scenario.checker.getBucketChecker().setSuspended(false);
+        assertThat(scenario.getLog(C).getLogEndOffset()).isZero();
+
+        scenario.forceElection(uploadsAgain ? 3 : 2, C, A, B);
+        scenario.simulation.getNetwork().unblockAllLinks();
+        scenario.recoverBrokers(A, B);
+        // The leader reviews its open transactions meanwhile.
+        scenario.runForMs(3_000);
+        producer.requests = firstRequests;
+        producer.initProducer();
+        producer.writeValue(0, "next");
+        producer.endTransaction(!committed);
+        scenario.runForMs(3_000);
+    }
+
+    private void moveLeadershipToFollower() {
+        scenario.callController(C, new ControllerRequest.SetDraining(C, true));
+        scenario.waitUntil(() -> scenario.getLeaderId() == A || scenario.getLeaderId() == B);
+        scenario.runForMs(3_000);
+        assertThat(scenario.getLog(scenario.getLeaderId()).getLogStartOffset()).isZero();
     }
 
     private TransactionRequests beginTransaction(String transactionalId) {
