@@ -35,4 +35,7 @@ A forced election removed epoch 1 at offset 11, and its leader lost its disk bef
 truncated from 81 to 11, as the lineage requires, and proposed the unsettled tail `stableOffset=0, openOffset=0, lastEpoch=0`. A consumer of epoch 1 is therefore told 0, and reads 11 records again. None is lost or skipped.
 
 By reading, the truncation below the high watermark made the leader recompute its open transactions, and `InSyncSet.findUnsettledTail` then takes the last anchor's stable offset. An exact tail needs the
-epoch's start to wait for that recomputation, which damage can prolong without a bound. That was not built, and only the seed shows the case, on `729e9037`.
+epoch's start to wait for that recomputation, which damage can prolong without a bound. That was not built. The seed shows the case on `729e9037`.
+
+`RecoveredDivergenceTest.divergenceIsExactAfterTruncationOfCommittedTransaction` is expected to fail: it gives the same tail, and the consumer is told 0 instead of 2. Without transactions the answer is exact.
+It was also exact with one removed transaction instead of ten, presumably because an anchor then remains at the divergence.
