@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the intact batches in a quarantined file of any kind: removed batches, a segment, a WAL file or an extent. Most of
  * these are quarantined because their framing is damaged, so a batch is recognized by its own header and CRC instead. That
- * CRC does not cover the batch's offset and epoch. Confined to one thread; every method blocks.
+ * CRC does not cover the batch's offset and epoch. Other bytes can resemble the header of a damaged batch, so only the
+ * appended batches of an intact WAL frame are scanned. Confined to one thread; every method blocks.
  */
 public final class QuarantineReader {
     private static final int WINDOW_BYTES = 1 << 20;
@@ -34,6 +37,10 @@ public final class QuarantineReader {
     private final @Nullable PartitionId filePartitionId;
     private final boolean isBatchFile;
     private final List<Long> damagedPositions = new ArrayList<>();
+
+    /** The remaining ranges of the current WAL frame that hold no batch, as end positions by start position. */
+    private final NavigableMap<Long, Long> skippedRanges = new TreeMap<>();
+
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowPosition;
     private long position;
@@ -75,6 +82,14 @@ public final class QuarantineReader {
             checkFormatVersion(readRange(0, QuarantineWriter.HEADER_BYTES));
         }
         while (position < sizeBytes) {
+            if (skippedRanges.isEmpty()) {
+                parseWalFrame();
+            }
+            if (!skippedRanges.isEmpty() && position >= skippedRanges.firstKey()) {
+                position = Math.max(position, skippedRanges.pollFirstEntry().getValue());
+                damagedEndPosition = 0;
+                continue;
+            }
             if (isAtReferenceChunk()) {
                 position += Disk.BLOCK_SIZE;
                 continue;
@@ -122,6 +137,21 @@ public final class QuarantineReader {
         }
     }
 
+    /** Fills {@code skippedRanges} if an intact WAL frame starts at the current position, outside of a damaged batch. */
+    private void parseWalFrame() throws IOException {
+        if (filePartitionId != null
+                || position % Disk.BLOCK_SIZE != 0
+                || position < damagedEndPosition
+                || position + WalFrames.HEADER_BYTES > sizeBytes) {
+            return;
+        }
+        long frameBytes = WalFrames.getStatedFrameBytes(readRange(position, WalFrames.HEADER_BYTES));
+        if (frameBytes > 0 && frameBytes <= Math.min(MAX_BATCH_BYTES, sizeBytes - position)) {
+            WalFrames.findRangesWithoutBatches(readRange(position, (int) frameBytes))
+                    .forEach((start, end) -> skippedRanges.put(position + start, position + end));
+        }
+    }
+
     /** Such a chunk holds only batch headers. Its batches are quarantined in a separate file. */
     private boolean isAtReferenceChunk() throws IOException {
         return position % Disk.BLOCK_SIZE == 0
@@ -131,28 +161,48 @@ public final class QuarantineReader {
 
     /** Returns the batch at the current position, unverified, or null if no consistent header starts there. */
     private @Nullable ByteBuffer readCandidate() throws IOException {
-        if (position + BatchHeader.SIZE_BYTES > sizeBytes) {
+        int batchBytes = readConsistentBatchSize(position);
+        if (batchBytes == 0) {
             return null;
         }
-        int index = loadRange(position, BatchHeader.SIZE_BYTES);
-        int batchBytes = BatchHeader.getBatchSize(window, index);
-        boolean consistent = window.get(index + MAGIC_POSITION) == RecordBatch.MAGIC_VALUE_V2
-                && batchBytes >= BatchHeader.SIZE_BYTES
-                && batchBytes <= Math.min(MAX_BATCH_BYTES, sizeBytes - position)
-                && BatchHeader.getRecordCount(window, index) >= 0
-                && BatchHeader.getRecordCount(window, index)
-                        <= (batchBytes == BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getOffsetCount(window, index));
         // A record's value can itself contain a batch. Only the successor of a batch with a damaged length starts
         // inside it.
-        boolean embedded =
-                position < damagedEndPosition && BatchHeader.getBaseOffset(window, index) != previousEndOffset;
-        if (!consistent || embedded) {
+        if (position < damagedEndPosition
+                && BatchHeader.getBaseOffset(readRange(position, BatchHeader.SIZE_BYTES), 0) != previousEndOffset) {
             return null;
         }
         ByteBuffer batch = readRange(position, batchBytes);
         // Compaction leaves fewer records than offsets. Arbitrary bytes often do too, so such a header needs its CRC.
         boolean partial = batchBytes > BatchHeader.SIZE_BYTES && BatchHeader.lacksRecords(batch, 0);
-        return !partial || BatchHeader.hasValidChecksum(batch) ? batch : null;
+        boolean needsChecksum = partial || overlapsIntactBatch();
+        return !needsChecksum || BatchHeader.hasValidChecksum(batch) ? batch : null;
+    }
+
+    /** Returns whether an intact batch starts inside the header at the current position, which is then no header. */
+    private boolean overlapsIntactBatch() throws IOException {
+        for (long startPosition = position + 1; startPosition < position + BatchHeader.SIZE_BYTES; startPosition++) {
+            int batchBytes = readConsistentBatchSize(startPosition);
+            if (batchBytes > 0 && BatchHeader.hasValidChecksum(readRange(startPosition, batchBytes))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the size of the batch at {@code startPosition}, or 0 if no consistent header starts there. */
+    private int readConsistentBatchSize(long startPosition) throws IOException {
+        if (startPosition + BatchHeader.SIZE_BYTES > sizeBytes) {
+            return 0;
+        }
+        int index = loadRange(startPosition, BatchHeader.SIZE_BYTES);
+        int batchBytes = BatchHeader.getBatchSize(window, index);
+        boolean consistent = window.get(index + MAGIC_POSITION) == RecordBatch.MAGIC_VALUE_V2
+                && batchBytes >= BatchHeader.SIZE_BYTES
+                && batchBytes <= Math.min(MAX_BATCH_BYTES, sizeBytes - startPosition)
+                && BatchHeader.getRecordCount(window, index) >= 0
+                && BatchHeader.getRecordCount(window, index)
+                        <= (batchBytes == BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getOffsetCount(window, index));
+        return consistent ? batchBytes : 0;
     }
 
     private void recordBatch(ByteBuffer batch) throws IOException {

@@ -8,6 +8,9 @@ import io.epochlog.storage.cache.CacheView;
 import io.epochlog.storage.common.FileIo;
 import io.epochlog.storage.file.WalCursor;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,44 @@ public final class WalFrames {
     /** Returns the address field of a possible header, which only {@link #parseHeader} verifies. */
     static long getStatedAddress(ByteBuffer block) {
         return block.getLong(8);
+    }
+
+    /** Returns the size without padding of the frame that {@code header} starts, unverified, or 0 if it starts none. */
+    public static long getStatedFrameBytes(ByteBuffer header) {
+        int payloadBytes = header.getInt(32);
+        return header.getInt(0) == MAGIC && header.getInt(4) == FileIo.FORMAT_VERSION && payloadBytes > 0
+                ? (long) HEADER_BYTES + payloadBytes
+                : 0;
+    }
+
+    /**
+     * Returns the ranges of {@code frame} and its padding that hold no batch, as end positions by start position. The
+     * result is empty if the payload fails its checksum or is malformed. It needs no salt, so it works on a copied file.
+     */
+    public static Map<Long, Long> findRangesWithoutBatches(ByteBuffer frame) {
+        CacheView view = new CacheView(0, 1 << 30).addBlock(frame);
+        int payloadBytes = frame.limit() - HEADER_BYTES;
+        if (computePayloadChecksum(view, 0, payloadBytes) != frame.getInt(40)) {
+            return Map.of();
+        }
+        long paddedBytes = getEndAddress(0, payloadBytes);
+        NavigableMap<Long, Long> ranges = new TreeMap<>(Map.of(0L, paddedBytes));
+        try {
+            parseEntries(view, 0, payloadBytes, new EntryHandler() {
+                @Override
+                public void handleAppend(
+                        PartitionId partitionId, long highWatermark, long appendTimeMs, long address, long endAddress) {
+                    ranges.put(ranges.lastKey(), address);
+                    ranges.put(endAddress, paddedBytes);
+                }
+
+                @Override
+                public void handleEntry(WalEntry entry) {}
+            });
+        } catch (MalformedDataException e) {
+            return Map.of();
+        }
+        return ranges;
     }
 
     static int computePayloadChecksum(CacheView view, long frameAddress, int payloadBytes) {
