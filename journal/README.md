@@ -388,6 +388,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [`quarantine list` hid a group that had read removed records](bug-quarantine-list-group.md)
 - [`quarantine list` hid a tail whose epoch was pruned](bug-quarantine-list-pruned-epoch.md)
 - [`quarantine list` omitted the records that uploads had replaced](bug-quarantine-omits-replaced-records.md)
+- [An intact WAL file was reported as damaged, depending on the time of day](bug-quarantine-reader-false-damage.md)
 - [`quarantine restore` duplicated, omitted, reordered or changed records](bug-quarantine-restore.md)
 - [A copy to quarantine that waited for space blocked the registration](bug-quarantine-wait-blocks-registration.md)
 - [A disconnect drops a queued LeaveGroup](bug-queued-leave-group-dropped.md)

@@ -8,9 +8,9 @@
 | With the fixes | 51.1, 54.0, 53.0 | 432, 114, 113 | 763, 17, 8 |
 
 The median CPU time is 53 µs against 54, so no cost shows. The latencies cannot be compared: the host disturbed all three runs of 0.4.0 and one of the others, and a disturbed run batches more, which also lowers its CPU time.
-Every run missed the limit of 100 ms. A run with a killed broker, transactions, compaction and tiering were not timed.
+Every run missed the limit of 100 ms. Transactions, compaction and tiering were not timed.
 
-Two later comparisons, each of three alternating runs with the same command, also verified every record:
+Three later comparisons, each of three alternating runs with the same command, also verified every record:
 
 | Build | Broker CPU per message, µs | End-to-end p99, ms | CPU time that the host withheld, s |
 |---|---|---|---|
@@ -18,8 +18,10 @@ Two later comparisons, each of three alternating runs with the same command, als
 | `d382861f`, with the overload work | 57.1, 55.9, 56.3 | 132, 136, 128 | Not recorded |
 | 0.4.0 | 55.7, 53.3, 51.3 | 145, 105, 96 | 135, 7, 3 |
 | `20c1e554`, with the fixes of stalls and access | 55.0, 51.9, 55.4 | 121, 104, 120 | 29, 3, 25 |
+| 0.4.0 | 50.8, 54.6, 55.1 | 114, 117, 117 | 46, 87, 16 |
+| `db95d519`, with the last changes to brokers | 50.5, 51.3, 56.2 | 96, 101, 149 | 1, 6, 26 |
 
-The last medians are 55.0 µs against 53.3, which is 3% more and within the spread. Both figures follow the withheld time.
+The last two pairs of medians are 55.0 µs against 53.3, and 51.3 against 54.6; both differences are within the spread. Both figures follow the withheld time.
 
 ## With a killed broker
 

@@ -103,7 +103,13 @@ def empty_all_disks(cluster, node):
 
 
 def empty_last_disk(cluster, node):
-    restart_with_changes(cluster, node, "last disk empty", lambda: shutil.rmtree(node.disks[-1]))
+    def replace_disk():
+        shard_names = [path.name for path in node.disks[-1].glob("shard-*") if path.is_dir()]
+        shutil.rmtree(node.disks[-1])
+        node.disks[-1].mkdir()
+        for shard_name in shard_names:
+            (node.disks[-1] / f"{shard_name}.replaced").touch()
+    restart_with_changes(cluster, node, "last disk empty", replace_disk)
 
 
 def restore_old_disk(cluster, node, is_last_disk_only=False):
