@@ -46,6 +46,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [Fault tests on real processes](fault-tests.md)
 - [Merging the feature branch](feature-merge.md)
 - [Pacing Fetch responses](fetch-pacing.md)
+- [The final check of 0.5.0](final-check-0.5.0.md)
 - [A topic name never reuses an offset](first-offsets.md)
 - [Five controllers, and growing from three](five-controllers.md)
 - [Open files, repeated elections and long polls in the fleet](fleet-failures.md)
