@@ -422,6 +422,7 @@ Each entry describes the code at the time that it was written. The manual in `do
 - [A broker that was removed during its registration neither served nor stopped](bug-removed-during-registration.md)
 - [A renumbered retry was stored twice (D1, D2, D3)](bug-renumbered-retry-stored-twice.md)
 - [A repeated admin call reports its own change as a conflict (open)](bug-repeated-admin-call-conflicts-with-itself.md)
+- [An AlterConfigs that repeated one resource blocked a broker](bug-repeated-alter-configs-blocks-broker.md)
 - [A repeated commit dropped the epoch, so a consumer missed a divergence](bug-repeated-commit-drops-epoch.md)
 - [A repeated `quarantine restore` reverted keys of a compacted topic](bug-repeated-restore-reverts-keys.md)
 - [Brokers never learned a replaced controller's address](bug-replaced-controller-address.md)

@@ -21,7 +21,9 @@ final class LegacyAlterConfigs {
 
     static IncrementalAlterConfigsRequestData convertRequest(AlterConfigsRequestData request) {
         var converted = new IncrementalAlterConfigsRequestData().setValidateOnly(request.validateOnly());
-        for (AlterConfigsRequestData.AlterConfigsResource source : request.resources()) {
+        var entries = new DuplicateEntries<>(
+                request.resources(), source -> List.of(source.resourceType(), source.resourceName()));
+        for (AlterConfigsRequestData.AlterConfigsResource source : entries.getDistinctEntries()) {
             var resource = new AlterConfigsResource()
                     .setResourceType(source.resourceType())
                     .setResourceName(source.resourceName());
@@ -32,6 +34,10 @@ final class LegacyAlterConfigs {
                     .forEach(config -> resource.configs()
                             .add(createOperation(OpType.SET, config.name()).setValue(config.value())));
             converted.resources().add(resource);
+            // One repetition gets the resource refused, and each expansion takes dozens of operations.
+            if (entries.isDuplicate(source)) {
+                converted.resources().add(resource.duplicate());
+            }
         }
         return converted;
     }
