@@ -1,6 +1,6 @@
 # The final check of 0.5.0
 
-The last change to brokers and controllers is `9f2cf728`. The last one to the product is `626b855f`, which changes how commands read quarantined files.
+`626b855f` differs from `9f2cf728` in how commands read quarantined files. Only [a change to AlterConfigs](bug-repeated-alter-configs-blocks-broker.md) followed these checks.
 The checks shared one machine of 32 cores, at load averages of 35 to 140.
 
 | Check | Build | Result |
@@ -13,6 +13,7 @@ The checks shared one machine of 32 cores, at load averages of 35 to 140.
 | `bin/epochlog demo`, from a fresh clone and from the archive | `9f2cf728` | Passed |
 | The main job against 0.4.0 | `db95d519` | [No cost shows](cost-of-0.5.0-fixes.md) |
 | Seeds from 950,000,000 | `9f2cf728` | 1 of 6,657 failed. We stopped them, because they starved the other checks |
+| Seeds from 951,000,000 | `626b855f` | 12 of 42,418 failed, none with a lost record or a duplicate in the log. The aim was 50,000 |
 
 **Adaptations.** `emptied-followers-elected-after-forced-election` now names `__consumer_offsets`, which `--all` omits. `health-misses-full-disk-of-idle-broker` leaves 32 MiB free instead of 1, since its `fallocate` failed. Neither has had a second reader.
 
@@ -20,3 +21,8 @@ The checks shared one machine of 32 cores, at load averages of 35 to 140.
 |---|---|---|
 | 950003208 | P3: a consumer at 61 is told 56 | Open. It follows recoveries without a restore, and is presumably [the unsettled tail](bug-restore-changes-end-of-backup.md) |
 | 951003305 | `InterruptedUndeletionCheck` finds no topic | The simulator's error, not corrected: a disk that was low on space purged the deleted topic, as documented |
+| 951016083, 951016325, 951032692, 951033695 | P3: a consumer is told a divergence that is too early | Open, and presumably the same as 950003208. All have recovery epochs |
+| 951018255 | A broker stops as superseded by its recovered incarnation, after three recoveries | Open, not diagnosed |
+| 951019611 | P5: no success for 5 s, while a leader moves and a controller is cut off from the brokers | Open, not diagnosed |
+| 951036432 | P4: `INVALID_RECORD` for a producer's first batch | Open, not examined |
+| 951021452, 951022750, 951037104, 951037819 | No result within two minutes, beside a CI run | Not examined |
